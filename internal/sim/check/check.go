@@ -36,6 +36,7 @@ type Result struct {
 	ViolationCounts map[string]uint64
 	CheckedCounts   map[string]uint64
 	Revocations     []RevocationResult
+	Incident        IncidentResult
 	// GapCounts counts the messages inside gaps, once for each device.
 	GapCounts map[GapCause]uint64
 	// SealedSends has the durations of the sends that a seal delayed.
@@ -57,7 +58,10 @@ type run struct {
 	// resyncedCopies holds the stolen devices whose SDK had to resync in the inner group.
 	resyncedCopies map[uint32]bool
 	stolenDevices  map[uint32]bool
-	restores       []*history.Fault
+	// onlineUsers holds the users with a background device that was online.
+	onlineUsers   map[uint32]bool
+	incidentUsers map[uint32]*history.IncidentUser
+	restores      []*history.Fault
 	// maxClockOffsets holds history.ClockBounds.MaxOffsets by worker.
 	maxClockOffsets map[uint32]map[uint32]int64
 
@@ -71,6 +75,7 @@ func newRun(common *history.History) *run {
 		exposures: map[deviceGroup]*history.Exposure{}, hostileCommits: map[uint64]hostileCommit{}, resyncedCopies: map[uint32]bool{},
 		stolenDevices: map[uint32]bool{}, maxClockOffsets: map[uint32]map[uint32]int64{}, commitsByLeafKey: map[uint64]uint64{},
 	}
+	r.indexIncident()
 	r.restores = r.listRestores()
 	for _, bounds := range common.ClockBounds {
 		r.maxClockOffsets[bounds.Worker] = bounds.MaxOffsets
@@ -154,6 +159,9 @@ func (r *run) checkPartition(h *history.History) *Result {
 	c.SealedSends = measureSealedSends(h.Attempts)
 	for _, revocation := range r.common.Revocations {
 		c.Revocations = append(c.Revocations, c.checkRevocation(revocation))
+	}
+	for _, incident := range r.common.Incidents {
+		c.checkIncident(incident)
 	}
 	return c.Result
 }

@@ -68,6 +68,7 @@ func (r *Result) mergeResult(other *Result) {
 	for promise, count := range other.CheckedCounts {
 		r.CheckedCounts[promise] += count
 	}
+	r.Incident.mergeResult(other.Incident)
 	r.SealedSends.Merge(other.SealedSends)
 	for cause, count := range other.GapCounts {
 		r.GapCounts[cause] += count

@@ -18,6 +18,7 @@ const (
 	GapHijackedLeaf    GapCause = "hijacked_leaf"
 	GapBeforeSeal      GapCause = "before_seal"
 	GapCopiedStore     GapCause = "copied_store"
+	GapLostDevices     GapCause = "lost_devices"
 	// GapUnexplained violates P7.
 	GapUnexplained GapCause = "unexplained"
 )
@@ -150,6 +151,9 @@ func (c *checker) checkGaps(stream *history.Stream) {
 			}
 			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
+			}
+			if sequence < g.findRecovery(c.devices[stream.Device]) {
+				cause = GapLostDevices
 			}
 			if c.GapCounts[cause]++; c.isViolated("P7", cause != GapUnexplained) {
 				readable = append(readable, sequence)

@@ -86,7 +86,9 @@ func (r *revocationChecker) checkGroup(g *group, result *RevocationResult) {
 	isLockedOut := isFinished && r.checkRefresh(g, refresh, exposure)
 	if g.isMember(r.User) || isEvicted {
 		result.GroupCount++
-		if isLockedOut && r.Done != 0 && r.checkProbe(g, refresh, exposure) {
+		// The probes make members commit the evictions in the groups where none was online.
+		isDone := r.Done != 0 || r.FinallyDone && !r.hasSurvivingDevice()
+		if isLockedOut && isDone && r.checkProbe(g, refresh, exposure) {
 			result.VerifiedGroupCount++
 		}
 	}

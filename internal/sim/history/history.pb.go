@@ -153,6 +153,7 @@ type History struct {
 	Summaries     []*Summary             `protobuf:"bytes,10,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	Placements    []*Placement           `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
 	ClockBounds   []*ClockBounds         `protobuf:"bytes,12,rep,name=clock_bounds,json=clockBounds,proto3" json:"clock_bounds,omitempty"`
+	Incidents     []*Incident            `protobuf:"bytes,38,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *History) GetPlacements() []*Placement {
 func (x *History) GetClockBounds() []*ClockBounds {
 	if x != nil {
 		return x.ClockBounds
+	}
+	return nil
+}
+
+func (x *History) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
 	}
 	return nil
 }
@@ -448,7 +456,11 @@ type Device struct {
 	// The device's process was killed, so its last attempts may be unrecorded.
 	Killed bool `protobuf:"varint,5,opt,name=killed,proto3" json:"killed,omitempty"`
 	// The SDK's state digest at the end. Siblings of revoked users only.
-	StateDigest   uint64 `protobuf:"fixed64,6,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
+	StateDigest uint64 `protobuf:"fixed64,6,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
+	// A background device that was connected throughout the measured phase.
+	IsOnline bool `protobuf:"varint,38,opt,name=is_online,json=isOnline,proto3" json:"is_online,omitempty"`
+	// The device has recovered the account of a user who had lost every device.
+	IsRecovered   bool `protobuf:"varint,39,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +535,20 @@ func (x *Device) GetStateDigest() uint64 {
 		return x.StateDigest
 	}
 	return 0
+}
+
+func (x *Device) GetIsOnline() bool {
+	if x != nil {
+		return x.IsOnline
+	}
+	return false
+}
+
+func (x *Device) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
 }
 
 // Attempt is one transmission of a request.
@@ -1662,6 +1688,212 @@ func (x *Revocation) GetEmptiedGroups() map[uint64]uint64 {
 	return nil
 }
 
+// Incident describes one revocation job. Each time is when the administrator first heard that result for every device.
+type Incident struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Worker       uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	DeviceCount  uint32                 `protobuf:"varint,2,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	Reported     int64                  `protobuf:"varint,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	Recorded     int64                  `protobuf:"varint,4,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Sealed       int64                  `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Enforced     int64                  `protobuf:"varint,6,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	Acknowledged int64                  `protobuf:"varint,7,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// No leaf is pending, except in the groups in which no member is online.
+	Done int64 `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
+	// Those groups and their pending leaves, at done.
+	OfflineGroupCount uint32 `protobuf:"varint,9,opt,name=offline_group_count,json=offlineGroupCount,proto3" json:"offline_group_count,omitempty"`
+	OfflineLeafCount  uint64 `protobuf:"varint,10,opt,name=offline_leaf_count,json=offlineLeafCount,proto3" json:"offline_leaf_count,omitempty"`
+	// Of leaves.
+	Progress []*Progress `protobuf:"bytes,11,rep,name=progress,proto3" json:"progress,omitempty"`
+	// The background users. Any other has a Revocation.
+	Users         []*IncidentUser `protobuf:"bytes,12,rep,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incident) Reset() {
+	*x = Incident{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incident) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incident) ProtoMessage() {}
+
+func (x *Incident) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incident.ProtoReflect.Descriptor instead.
+func (*Incident) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Incident) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Incident) GetDeviceCount() uint32 {
+	if x != nil {
+		return x.DeviceCount
+	}
+	return 0
+}
+
+func (x *Incident) GetReported() int64 {
+	if x != nil {
+		return x.Reported
+	}
+	return 0
+}
+
+func (x *Incident) GetRecorded() int64 {
+	if x != nil {
+		return x.Recorded
+	}
+	return 0
+}
+
+func (x *Incident) GetSealed() int64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *Incident) GetEnforced() int64 {
+	if x != nil {
+		return x.Enforced
+	}
+	return 0
+}
+
+func (x *Incident) GetAcknowledged() int64 {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return 0
+}
+
+func (x *Incident) GetDone() int64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Incident) GetOfflineGroupCount() uint32 {
+	if x != nil {
+		return x.OfflineGroupCount
+	}
+	return 0
+}
+
+func (x *Incident) GetOfflineLeafCount() uint64 {
+	if x != nil {
+		return x.OfflineLeafCount
+	}
+	return 0
+}
+
+func (x *Incident) GetProgress() []*Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Incident) GetUsers() []*IncidentUser {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+type IncidentUser struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	User        uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
+	KeepsDevice bool                   `protobuf:"varint,2,opt,name=keeps_device,json=keepsDevice,proto3" json:"keeps_device,omitempty"`
+	// The start of the last request that was answered with a revocation of the user that was not done.
+	LastPending   int64 `protobuf:"varint,3,opt,name=last_pending,json=lastPending,proto3" json:"last_pending,omitempty"`
+	Done          int64 `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncidentUser) Reset() {
+	*x = IncidentUser{}
+	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncidentUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncidentUser) ProtoMessage() {}
+
+func (x *IncidentUser) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncidentUser.ProtoReflect.Descriptor instead.
+func (*IncidentUser) Descriptor() ([]byte, []int) {
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *IncidentUser) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
+func (x *IncidentUser) GetKeepsDevice() bool {
+	if x != nil {
+		return x.KeepsDevice
+	}
+	return false
+}
+
+func (x *IncidentUser) GetLastPending() int64 {
+	if x != nil {
+		return x.LastPending
+	}
+	return 0
+}
+
+func (x *IncidentUser) GetDone() int64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
 // PendingList is one reply that lists the groups of a revocation that are not finished.
 type PendingList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1677,7 +1909,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	mi := &file_internal_sim_history_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1921,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[16]
+	mi := &file_internal_sim_history_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1934,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{16}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingList) GetTime() int64 {
@@ -1744,7 +1976,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	mi := &file_internal_sim_history_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1988,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[17]
+	mi := &file_internal_sim_history_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2001,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{17}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -1809,7 +2041,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[18]
+	mi := &file_internal_sim_history_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2053,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[18]
+	mi := &file_internal_sim_history_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2066,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{18}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Exposure) GetGroup() uint64 {
@@ -1891,7 +2123,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[19]
+	mi := &file_internal_sim_history_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2135,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[19]
+	mi := &file_internal_sim_history_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2148,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{19}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fault) GetKind() string {
@@ -1979,7 +2211,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[20]
+	mi := &file_internal_sim_history_history_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2223,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[20]
+	mi := &file_internal_sim_history_history_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2236,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{20}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Histogram) GetCounts() map[int32]uint64 {
@@ -2032,7 +2264,7 @@ type Second struct {
 
 func (x *Second) Reset() {
 	*x = Second{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[21]
+	mi := &file_internal_sim_history_history_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2276,7 @@ func (x *Second) String() string {
 func (*Second) ProtoMessage() {}
 
 func (x *Second) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[21]
+	mi := &file_internal_sim_history_history_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2289,7 @@ func (x *Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Second.ProtoReflect.Descriptor instead.
 func (*Second) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{21}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Second) GetAcknowledgements() *Histogram {
@@ -2101,13 +2333,16 @@ type Summary struct {
 	ProbeGaps []*Interval `protobuf:"bytes,15,rep,name=probe_gaps,json=probeGaps,proto3" json:"probe_gaps,omitempty"`
 	// The latencies of the whole measured phase, by the index of the organization.
 	Organizations []*Second `protobuf:"bytes,16,rep,name=organizations,proto3" json:"organizations,omitempty"`
+	// The durations of the measured phase's successful calls of Recover and Enrol.
+	Recoveries    *Histogram `protobuf:"bytes,38,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Enrolments    *Histogram `protobuf:"bytes,39,opt,name=enrolments,proto3" json:"enrolments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[22]
+	mi := &file_internal_sim_history_history_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2354,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[22]
+	mi := &file_internal_sim_history_history_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2367,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{22}
+	return file_internal_sim_history_history_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Summary) GetWorkload() string {
@@ -2247,6 +2482,20 @@ func (x *Summary) GetOrganizations() []*Second {
 	return nil
 }
 
+func (x *Summary) GetRecoveries() *Histogram {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *Summary) GetEnrolments() *Histogram {
+	if x != nil {
+		return x.Enrolments
+	}
+	return nil
+}
+
 type Placement_Replicas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
@@ -2256,7 +2505,7 @@ type Placement_Replicas struct {
 
 func (x *Placement_Replicas) Reset() {
 	*x = Placement_Replicas{}
-	mi := &file_internal_sim_history_history_proto_msgTypes[24]
+	mi := &file_internal_sim_history_history_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2517,7 @@ func (x *Placement_Replicas) String() string {
 func (*Placement_Replicas) ProtoMessage() {}
 
 func (x *Placement_Replicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sim_history_history_proto_msgTypes[24]
+	mi := &file_internal_sim_history_history_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2545,7 @@ var File_internal_sim_history_history_proto protoreflect.FileDescriptor
 const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/sim/history/history.proto\x12\n" +
-	"korvel.sim\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xed\x04\n" +
+	"korvel.sim\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xa1\x05\n" +
 	"\aHistory\x12,\n" +
 	"\adevices\x18\x01 \x03(\v2\x12.korvel.sim.DeviceR\adevices\x12/\n" +
 	"\battempts\x18\x02 \x03(\v2\x13.korvel.sim.AttemptR\battempts\x12;\n" +
@@ -2312,7 +2561,8 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\v \x03(\v2\x15.korvel.sim.PlacementR\n" +
 	"placements\x12:\n" +
-	"\fclock_bounds\x18\f \x03(\v2\x17.korvel.sim.ClockBoundsR\vclockBounds\"\xae\x01\n" +
+	"\fclock_bounds\x18\f \x03(\v2\x17.korvel.sim.ClockBoundsR\vclockBounds\x122\n" +
+	"\tincidents\x18& \x03(\v2\x14.korvel.sim.IncidentR\tincidents\"\xae\x01\n" +
 	"\vClockBounds\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12H\n" +
 	"\vmax_offsets\x18\x02 \x03(\v2'.korvel.sim.ClockBounds.MaxOffsetsEntryR\n" +
@@ -2332,14 +2582,16 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1e.korvel.sim.Placement.ReplicasR\x05value:\x028\x01\"2\n" +
 	"\bInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\x9f\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xdf\x01\n" +
 	"\x06Device\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\rR\x04user\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\rR\x06worker\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x12\x16\n" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12!\n" +
-	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\"\x80\x04\n" +
+	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\x12\x1b\n" +
+	"\tis_online\x18& \x01(\bR\bisOnline\x12!\n" +
+	"\fis_recovered\x18' \x01(\bR\visRecovered\"\x80\x04\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12;\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1d.korvel.sim.Attempt.OperationR\toperation\x12\x14\n" +
@@ -2465,7 +2717,26 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12EmptiedGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa9\x03\n" +
+	"\bIncident\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12!\n" +
+	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1a\n" +
+	"\breported\x18\x03 \x01(\x03R\breported\x12\x1a\n" +
+	"\brecorded\x18\x04 \x01(\x03R\brecorded\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\x03R\x06sealed\x12\x1a\n" +
+	"\benforced\x18\x06 \x01(\x03R\benforced\x12\"\n" +
+	"\facknowledged\x18\a \x01(\x03R\facknowledged\x12\x12\n" +
+	"\x04done\x18\b \x01(\x03R\x04done\x12.\n" +
+	"\x13offline_group_count\x18\t \x01(\rR\x11offlineGroupCount\x12,\n" +
+	"\x12offline_leaf_count\x18\n" +
+	" \x01(\x04R\x10offlineLeafCount\x120\n" +
+	"\bprogress\x18\v \x03(\v2\x14.korvel.sim.ProgressR\bprogress\x12.\n" +
+	"\x05users\x18\f \x03(\v2\x18.korvel.sim.IncidentUserR\x05users\"|\n" +
+	"\fIncidentUser\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\rR\x04user\x12!\n" +
+	"\fkeeps_device\x18\x02 \x01(\bR\vkeepsDevice\x12!\n" +
+	"\flast_pending\x18\x03 \x01(\x03R\vlastPending\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\x03R\x04done\"\x83\x01\n" +
 	"\vPendingList\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x12\x16\n" +
@@ -2501,7 +2772,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x15.korvel.sim.HistogramR\x10acknowledgements\x125\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\v2\x15.korvel.sim.HistogramR\n" +
-	"deliveries\"\x99\a\n" +
+	"deliveries\"\x87\b\n" +
 	"\aSummary\x12\x1a\n" +
 	"\bworkload\x18\x01 \x01(\tR\bworkload\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x03R\x04seed\x12\x16\n" +
@@ -2520,7 +2791,13 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\brequests\x18\x0e \x03(\v2!.korvel.sim.Summary.RequestsEntryR\brequests\x123\n" +
 	"\n" +
 	"probe_gaps\x18\x0f \x03(\v2\x14.korvel.sim.IntervalR\tprobeGaps\x128\n" +
-	"\rorganizations\x18\x10 \x03(\v2\x12.korvel.sim.SecondR\rorganizations\x1a;\n" +
+	"\rorganizations\x18\x10 \x03(\v2\x12.korvel.sim.SecondR\rorganizations\x125\n" +
+	"\n" +
+	"recoveries\x18& \x01(\v2\x15.korvel.sim.HistogramR\n" +
+	"recoveries\x125\n" +
+	"\n" +
+	"enrolments\x18' \x01(\v2\x15.korvel.sim.HistogramR\n" +
+	"enrolments\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a;\n" +
@@ -2544,7 +2821,7 @@ func file_internal_sim_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_sim_history_history_proto_goTypes = []any{
 	(Attempt_Operation)(0),     // 0: korvel.sim.Attempt.Operation
 	(LeafChange_Cause)(0),      // 1: korvel.sim.LeafChange.Cause
@@ -2564,24 +2841,26 @@ var file_internal_sim_history_history_proto_goTypes = []any{
 	(*Generations)(nil),        // 15: korvel.sim.Generations
 	(*Push)(nil),               // 16: korvel.sim.Push
 	(*Revocation)(nil),         // 17: korvel.sim.Revocation
-	(*PendingList)(nil),        // 18: korvel.sim.PendingList
-	(*Progress)(nil),           // 19: korvel.sim.Progress
-	(*Exposure)(nil),           // 20: korvel.sim.Exposure
-	(*Fault)(nil),              // 21: korvel.sim.Fault
-	(*Histogram)(nil),          // 22: korvel.sim.Histogram
-	(*Second)(nil),             // 23: korvel.sim.Second
-	(*Summary)(nil),            // 24: korvel.sim.Summary
-	nil,                        // 25: korvel.sim.ClockBounds.MaxOffsetsEntry
-	(*Placement_Replicas)(nil), // 26: korvel.sim.Placement.Replicas
-	nil,                        // 27: korvel.sim.Placement.ShardsEntry
-	nil,                        // 28: korvel.sim.Revocation.GroupShardsEntry
-	nil,                        // 29: korvel.sim.Revocation.EmptiedGroupsEntry
-	nil,                        // 30: korvel.sim.Histogram.CountsEntry
-	nil,                        // 31: korvel.sim.Summary.CountersEntry
-	nil,                        // 32: korvel.sim.Summary.FailuresEntry
-	nil,                        // 33: korvel.sim.Summary.RequestsEntry
-	(v1.Error_Code)(0),         // 34: korvel.v1.Error.Code
-	(v1.Record_Kind)(0),        // 35: korvel.v1.Record.Kind
+	(*Incident)(nil),           // 18: korvel.sim.Incident
+	(*IncidentUser)(nil),       // 19: korvel.sim.IncidentUser
+	(*PendingList)(nil),        // 20: korvel.sim.PendingList
+	(*Progress)(nil),           // 21: korvel.sim.Progress
+	(*Exposure)(nil),           // 22: korvel.sim.Exposure
+	(*Fault)(nil),              // 23: korvel.sim.Fault
+	(*Histogram)(nil),          // 24: korvel.sim.Histogram
+	(*Second)(nil),             // 25: korvel.sim.Second
+	(*Summary)(nil),            // 26: korvel.sim.Summary
+	nil,                        // 27: korvel.sim.ClockBounds.MaxOffsetsEntry
+	(*Placement_Replicas)(nil), // 28: korvel.sim.Placement.Replicas
+	nil,                        // 29: korvel.sim.Placement.ShardsEntry
+	nil,                        // 30: korvel.sim.Revocation.GroupShardsEntry
+	nil,                        // 31: korvel.sim.Revocation.EmptiedGroupsEntry
+	nil,                        // 32: korvel.sim.Histogram.CountsEntry
+	nil,                        // 33: korvel.sim.Summary.CountersEntry
+	nil,                        // 34: korvel.sim.Summary.FailuresEntry
+	nil,                        // 35: korvel.sim.Summary.RequestsEntry
+	(v1.Error_Code)(0),         // 36: korvel.v1.Error.Code
+	(v1.Record_Kind)(0),        // 37: korvel.v1.Record.Kind
 }
 var file_internal_sim_history_history_proto_depIdxs = []int32{
 	6,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
@@ -2592,48 +2871,53 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	15, // 5: korvel.sim.History.generations:type_name -> korvel.sim.Generations
 	16, // 6: korvel.sim.History.pushes:type_name -> korvel.sim.Push
 	17, // 7: korvel.sim.History.revocations:type_name -> korvel.sim.Revocation
-	21, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
-	24, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
+	23, // 8: korvel.sim.History.faults:type_name -> korvel.sim.Fault
+	26, // 9: korvel.sim.History.summaries:type_name -> korvel.sim.Summary
 	4,  // 10: korvel.sim.History.placements:type_name -> korvel.sim.Placement
 	3,  // 11: korvel.sim.History.clock_bounds:type_name -> korvel.sim.ClockBounds
-	25, // 12: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
-	27, // 13: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
-	0,  // 14: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
-	34, // 15: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
-	35, // 16: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
-	9,  // 17: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
-	9,  // 18: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
-	13, // 19: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
-	14, // 20: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
-	12, // 21: korvel.sim.GroupLog.jumps:type_name -> korvel.sim.SequenceJump
-	35, // 22: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
-	1,  // 23: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
-	5,  // 24: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
-	19, // 25: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
-	20, // 26: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
-	18, // 27: korvel.sim.Revocation.pending_lists:type_name -> korvel.sim.PendingList
-	28, // 28: korvel.sim.Revocation.group_shards:type_name -> korvel.sim.Revocation.GroupShardsEntry
-	17, // 29: korvel.sim.Revocation.follow_up:type_name -> korvel.sim.Revocation
-	29, // 30: korvel.sim.Revocation.emptied_groups:type_name -> korvel.sim.Revocation.EmptiedGroupsEntry
-	5,  // 31: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
-	30, // 32: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
-	22, // 33: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
-	22, // 34: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
-	5,  // 35: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
-	31, // 36: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
-	32, // 37: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
-	23, // 38: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
-	22, // 39: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
-	23, // 40: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
-	33, // 41: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
-	5,  // 42: korvel.sim.Summary.probe_gaps:type_name -> korvel.sim.Interval
-	23, // 43: korvel.sim.Summary.organizations:type_name -> korvel.sim.Second
-	26, // 44: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	18, // 12: korvel.sim.History.incidents:type_name -> korvel.sim.Incident
+	27, // 13: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
+	29, // 14: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
+	0,  // 15: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
+	36, // 16: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
+	37, // 17: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
+	9,  // 18: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
+	9,  // 19: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
+	13, // 20: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
+	14, // 21: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
+	12, // 22: korvel.sim.GroupLog.jumps:type_name -> korvel.sim.SequenceJump
+	37, // 23: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
+	1,  // 24: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
+	5,  // 25: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
+	21, // 26: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
+	22, // 27: korvel.sim.Revocation.exposures:type_name -> korvel.sim.Exposure
+	20, // 28: korvel.sim.Revocation.pending_lists:type_name -> korvel.sim.PendingList
+	30, // 29: korvel.sim.Revocation.group_shards:type_name -> korvel.sim.Revocation.GroupShardsEntry
+	17, // 30: korvel.sim.Revocation.follow_up:type_name -> korvel.sim.Revocation
+	31, // 31: korvel.sim.Revocation.emptied_groups:type_name -> korvel.sim.Revocation.EmptiedGroupsEntry
+	21, // 32: korvel.sim.Incident.progress:type_name -> korvel.sim.Progress
+	19, // 33: korvel.sim.Incident.users:type_name -> korvel.sim.IncidentUser
+	5,  // 34: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
+	32, // 35: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
+	24, // 36: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
+	24, // 37: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
+	5,  // 38: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
+	33, // 39: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
+	34, // 40: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
+	25, // 41: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
+	24, // 42: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
+	25, // 43: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
+	35, // 44: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
+	5,  // 45: korvel.sim.Summary.probe_gaps:type_name -> korvel.sim.Interval
+	25, // 46: korvel.sim.Summary.organizations:type_name -> korvel.sim.Second
+	24, // 47: korvel.sim.Summary.recoveries:type_name -> korvel.sim.Histogram
+	24, // 48: korvel.sim.Summary.enrolments:type_name -> korvel.sim.Histogram
+	28, // 49: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }
@@ -2647,7 +2931,7 @@ func file_internal_sim_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sim_history_history_proto_rawDesc), len(file_internal_sim_history_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

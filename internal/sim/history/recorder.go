@@ -115,9 +115,10 @@ func (r *Recorder) Record(entries *History) {
 	for _, e := range entries.Generations {
 		r.appendEntry(findPartition(uint64(e.Device)), func(h *History) { h.Generations = append(h.Generations, e) })
 	}
-	if len(entries.Placements)+len(entries.ClockBounds) > 0 {
+	if len(entries.Placements)+len(entries.ClockBounds)+len(entries.Incidents) > 0 {
 		r.appendEntry(commonPartition, func(h *History) {
 			h.Placements, h.ClockBounds = append(h.Placements, entries.Placements...), append(h.ClockBounds, entries.ClockBounds...)
+			h.Incidents = append(h.Incidents, entries.Incidents...)
 		})
 	}
 	if len(entries.Devices)+len(entries.Revocations)+len(entries.Faults)+len(entries.Summaries) > 0 {

@@ -80,6 +80,9 @@ func (p *Plan) estimateLoads() []float64 {
 	for _, revocation := range p.Revocations {
 		loads[0] += commitCost * float64(revocation.GroupCount) * weightedMeanSize / w.Duration.Seconds()
 	}
+	if incident := w.Incident; incident != nil {
+		loads[0] += float64(incident.UserCount) * w.Population.GroupsPerUser * weightedMeanSize / w.Duration.Seconds()
+	}
 	for index, fraction := range normalizeWeights(loads) {
 		o := p.Organizations[index]
 		loads[index] = (1-setupLoadFraction)*fraction + setupLoadFraction*float64(o.endUser-o.firstUser)/float64(len(p.Users))

@@ -18,9 +18,11 @@ import (
 // Plan is the population of a workload. Users and devices are identified by index.
 // Revoked users come first: Revocations[i] belongs to Users[i].
 type Plan struct {
-	Workload                       *workload.Workload
-	Users                          []User
-	Revocations                    []Revocation
+	Workload    *workload.Workload
+	Users       []User
+	Revocations []Revocation
+	// IncidentUsers lists the background users of the incident, in random order. Those without a device come first.
+	IncidentUsers                  []int32
 	Organizations                  []*Organization
 	DeviceCount, OnlineDeviceCount int
 	// firstRandom draws the users and then the groups of the first organization.
@@ -55,6 +57,8 @@ func (o *Organization) FormatName() string {
 // A revoked user has none of those, and its first device is the stolen one.
 type User struct {
 	FirstDevice, DeviceCount, OnlineCount int
+	// LostCount is the number of the user's last devices that the incident revokes. They are offline.
+	LostCount int
 	// GroupCount is set by BuildGroups.
 	GroupCount int
 }
@@ -63,7 +67,7 @@ type User struct {
 type Group struct {
 	// ID is unique in the plan. That of the first hot group is 0.
 	ID int
-	// Members[0] is the owner, who creates the group, is never removed or revoked, and is online
+	// Members[0] is the owner, who creates the group, is never removed, keeps a device, and is online
 	// if any member is.
 	Members []int32
 	// FillerIndexes lists, in ascending order, the Members who commit a path during set-up.
@@ -145,6 +149,7 @@ func (p *Plan) isOnline(user int32) bool { return p.Users[user].OnlineCount > 0 
 func (p *Plan) addUsers(random *rand.Rand) {
 	population := p.Workload.Population
 	deviceCounts := newWeightedChoice(len(population.DevicesPerUser), func(i int) float64 { return population.DevicesPerUser[i].Weight })
+	losses := p.drawIncidentUsers()
 	for index := range population.UserCount {
 		user := User{FirstDevice: p.DeviceCount}
 		if p.IsRevoked(index) {
@@ -157,6 +162,9 @@ func (p *Plan) addUsers(random *rand.Rand) {
 				}
 			}
 		}
+		if loss, isAffected := losses[int32(index)]; isAffected {
+			loss.applyTo(&user)
+		}
 		p.Users = append(p.Users, user)
 		p.DeviceCount += user.DeviceCount
 		p.OnlineDeviceCount += user.OnlineCount
@@ -167,6 +175,9 @@ func (p *Plan) addUsers(random *rand.Rand) {
 // addGroup returns the members of the new group.
 func (p *Plan) addGroup(random *rand.Rand, o *Organization, size int) []int32 {
 	members := drawDistinct(random, o.firstUser, o.endUser, min(size, o.endUser-o.firstUser))
+	for !slices.ContainsFunc(members, p.keepsDevice) { // Otherwise no session could read the log.
+		members[0] = int32(o.firstUser + random.IntN(o.endUser-o.firstUser))
+	}
 	o.Groups = append(o.Groups, Group{ID: len(o.Groups)*len(p.Organizations) + o.Index, Members: members})
 	return members
 }
@@ -252,7 +263,7 @@ func (p *Plan) assignRoles(random *rand.Rand, group *Group) {
 	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	owner := slices.IndexFunc(members, p.isOnline)
 	if owner < 0 {
-		owner = slices.IndexFunc(members, func(user int32) bool { return !p.IsRevoked(int(user)) })
+		owner = slices.IndexFunc(members, func(user int32) bool { return !p.IsRevoked(int(user)) && p.keepsDevice(user) })
 	}
 	members[0], members[owner] = members[owner], members[0]
 	var online, offline []int

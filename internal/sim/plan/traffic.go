@@ -224,7 +224,7 @@ func (g *trafficGenerator) drawTarget(operation *Operation) bool {
 	default:
 		return true
 	}
-	if g.isInCooldown(operation.Group, target) {
+	if g.isInCooldown(operation.Group, target) || g.Users[target].LostCount > 0 {
 		return false
 	}
 	operation.Target = int(target)

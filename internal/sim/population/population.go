@@ -99,6 +99,9 @@ func encodeParameters(p *plan.Plan) []byte {
 	for _, revocation := range p.Workload.Revocations {
 		parameters = append(parameters, revocation.UserCount, revocation.GroupCount, revocation.DeviceCount)
 	}
+	if incident := p.Workload.Incident; incident != nil {
+		parameters = append(parameters, incident.UserCount, incident.LockedOutUserCount, incident.DeviceCount)
+	}
 	text, _ := json.Marshal(parameters) // These types have no value that JSON cannot encode.
 	return text
 }

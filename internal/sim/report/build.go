@@ -38,6 +38,10 @@ func Build(h *history.History, result *check.Result) *Report {
 	slices.SortFunc(r.Revocations, func(a, b Revocation) int {
 		return cmp.Or(a.User-b.User, a.RevocationCount-b.RevocationCount)
 	})
+	for _, incident := range h.Incidents {
+		r.Incident = buildIncident(incident, result.Incident, h.Summaries)
+		r.Incident.ReportedSeconds = convertToSeconds(incident.Reported)
+	}
 	for _, f := range h.Faults {
 		r.Faults = append(r.Faults, Fault{
 			Kind: f.Kind, Target: f.Target, Nodes: f.Nodes,
@@ -130,12 +134,7 @@ func (r *Report) addSaturation(summaries []*history.Summary) {
 }
 
 func buildRevocation(revocation *history.Revocation, result check.RevocationResult) Revocation {
-	convertToMs := func(time int64) *float64 {
-		if time == 0 {
-			return nil
-		}
-		return new(float64(time-revocation.Reported) / 1e3)
-	}
+	convertToMs := func(time int64) *float64 { return computeElapsedMs(revocation.Reported, time) }
 	r := Revocation{
 		Block: int(revocation.Block), User: int(revocation.User), RevocationCount: int(revocation.PreviousCount) + 1,
 		GroupCount: result.GroupCount, VerifiedGroupCount: result.VerifiedGroupCount, MaxAttemptCount: result.MaxAttemptCount,
@@ -145,8 +144,21 @@ func buildRevocation(revocation *history.Revocation, result check.RevocationResu
 		ReplacedGroupCount: result.ReplacedGroupCount, UsableMs: convertToMs(revocation.Usable),
 		EnforcedMs: convertToMs(revocation.Enforced),
 	}
-	for _, p := range revocation.Progress {
-		r.Progress = append(r.Progress, Progress{float64(p.Time-revocation.Reported) / 1e3, int(p.FinishedCount), int(p.PendingCount)})
-	}
+	r.Progress = buildProgress(revocation.Reported, revocation.Progress)
 	return r
+}
+
+// computeElapsedMs returns nil if end is zero.
+func computeElapsedMs(start, end int64) *float64 {
+	if end == 0 {
+		return nil
+	}
+	return new(float64(end-start) / 1e3)
+}
+
+func buildProgress(reported int64, statuses []*history.Progress) (progress []Progress) {
+	for _, p := range statuses {
+		progress = append(progress, Progress{float64(p.Time-reported) / 1e3, int(p.FinishedCount), int(p.PendingCount)})
+	}
+	return progress
 }

@@ -48,6 +48,7 @@ type Report struct {
 	Server        Server                    `json:"server"`
 	LoadGenerator LoadGenerator             `json:"load_generator"`
 	Revocations   []Revocation              `json:"revocations"`
+	Incident      *Incident                 `json:"incident,omitempty"`
 	Faults        []Fault                   `json:"faults"`
 	// Timeline has one entry for each second of the measured phase.
 	Timeline []Latencies `json:"timeline"`

@@ -51,6 +51,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, block := range slices.Sorted(maps.Keys(blocks)) {
 		writeBlock(output, blocks[block])
 	}
+	if r.Incident != nil {
+		r.Incident.writeLines(output)
+	}
 	for _, promise := range slices.Sorted(maps.Keys(r.Checked)) {
 		fmt.Fprintf(output, "%s: %d violations in %d observations\n", promise, r.ViolationCounts[promise], r.Checked[promise])
 	}

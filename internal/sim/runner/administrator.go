@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,6 +35,8 @@ type administrator struct {
 	address    string
 	connection *grpc.ClientConn
 	token      string
+	// timeout, if set, replaces administratorCallTimeout.
+	timeout time.Duration
 }
 
 type administratorCall[T any] func(context.Context, korvelgrpc.AdminClient) (*T, error)
@@ -46,7 +49,7 @@ func (a *administrator) close() {
 }
 
 func attemptAsAdministrator[T any](ctx context.Context, a *administrator, call administratorCall[T]) (_ *T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, administratorCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.timeout, administratorCallTimeout))
 	defer cancel()
 	if w := a.worker; a.connection == nil {
 		if a.token, err = w.buildSignIn("", signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
@@ -54,7 +57,8 @@ func attemptAsAdministrator[T any](ctx context.Context, a *administrator, call a
 		}
 		address := cmp.Or(a.address, w.profile.Addresses[a.nodeIndex%len(w.profile.Addresses)])
 		a.connection, err = grpc.NewClient("passthrough:///"+address, grpc.WithContextDialer(w.dialNode),
-			grpc.WithTransportCredentials(credentials.NewTLS(w.tlsConfig)))
+			grpc.WithTransportCredentials(credentials.NewTLS(w.tlsConfig)),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 		if err != nil {
 			return nil, err
 		}
@@ -98,13 +102,23 @@ func (t *theft) fetchStatus(ctx context.Context, a *administrator, listPending b
 	})
 }
 
+// recordRevocation returns the first status. It revokes the device, unless the incident's job does.
+func (t *theft) recordRevocation(ctx context.Context, a *administrator) (*korvelv1.RevocationStatus, error) {
+	for start := time.Now(); t.isInIncident(); sleepFor(ctx, computePollInterval(start)) {
+		if result, err := t.fetchStatus(ctx, a, false); status.Code(err) != codes.NotFound {
+			return result, err
+		}
+	}
+	return callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.RevocationStatus, error) {
+		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: t.getUserName(), DeviceKey: t.device.id[:]})
+	})
+}
+
 // reportAsAdministrator revokes the stolen device, and polls the status until ctx ends.
 func (t *theft) reportAsAdministrator(ctx context.Context) error {
 	a, start := t.newAdministrator(), time.Now()
 	defer a.close()
-	result, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.RevocationStatus, error) {
-		return client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: t.getUserName(), DeviceKey: t.device.id[:]})
-	})
+	result, err := t.recordRevocation(ctx, a)
 	for err == nil {
 		t.handleStatus(history.GetTime(), result)
 		sleepFor(ctx, computePollInterval(start))

@@ -57,6 +57,11 @@ func (w *worker) hasRevokedMember(group *plan.Group) bool {
 	return slices.ContainsFunc(group.Members, func(user int32) bool { return w.plan.IsRevoked(int(user)) })
 }
 
+// hasStaleLeaf reports whether a revocation or the incident makes a leaf of group stale.
+func (w *worker) hasStaleLeaf(group *plan.Group) bool {
+	return w.hasRevokedMember(group) || w.plan.CountIncidentLeaves(group) > 0
+}
+
 // getOwner returns nil if another worker hosts the group's owner.
 func (w *worker) getOwner(group int) *simulatedDevice {
 	return w.getFirstDevice(int(w.plan.FindGroup(uint64(group)).Members[0]))
@@ -89,6 +94,8 @@ type simulatedDevice struct {
 	isSibling bool
 	// isReturning marks an offline device that connects and is checked after the measured phase.
 	isReturning bool
+	// isRecovered marks an online device that has recovered its account in the measured phase.
+	isRecovered bool
 	// sendsProbes marks a derived device that connects in verification even if it is offline.
 	sendsProbes bool
 	// reconnectMutex is held from Disconnect until reconnectCount has been incremented.
@@ -222,6 +229,7 @@ func (d *simulatedDevice) getStream(group uint64) *stream {
 // recordFinalState writes entry, which describes d, and d's streams with their final states.
 func (d *simulatedDevice) recordFinalState(entry *history.Device, states []observe.GroupState) {
 	entry.Index, entry.User, entry.Worker = uint32(d.index), uint32(d.user), uint32(d.worker.WorkerIndex)
+	entry.IsOnline, entry.IsRecovered = d.isOnline && !d.isRecovered, d.isRecovered
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
 	for _, state := range states {

@@ -99,6 +99,9 @@ func (t *theft) runStaleAdd(ctx, pending context.Context, index int) {
 // getColleagueDevice returns a local device of a colleague who is not revoked, if the worker has one.
 func (t *theft) getColleagueDevice() *simulatedDevice {
 	colleagues := t.worker.listLocalColleagues(t.User)
+	for len(colleagues) > 1 && t.worker.plan.Users[colleagues[len(colleagues)-1]].LostCount > 0 {
+		colleagues = colleagues[:len(colleagues)-1]
+	}
 	return t.worker.getFirstDevice(colleagues[len(colleagues)-1])
 }
 

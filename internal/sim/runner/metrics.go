@@ -40,6 +40,7 @@ func newMetrics(p *plan.Plan) *metrics {
 	duration := p.Workload.Duration.Duration
 	m := &metrics{plan: p, duration: duration, summary: &history.Summary{Counters: map[string]float64{}, Failures: map[string]uint64{}, ScheduleLag: &history.Histogram{}}}
 	m.summary.Seconds, m.summary.Requests = history.NewSeconds(duration), map[string]uint64{}
+	m.summary.Recoveries, m.summary.Enrolments = &history.Histogram{}, &history.Histogram{}
 	for index := range m.deliveries {
 		m.deliveries[index].bySecond = make([]history.Histogram, len(m.summary.Seconds))
 		m.deliveries[index].byOrganization = make([]history.Histogram, len(p.Organizations))
@@ -117,6 +118,17 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 func (m *metrics) addAcknowledgement(operation plan.Operation, latency time.Duration) {
 	m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(latency)
 	m.summary.Organizations[m.plan.GetOrganization(operation.User).Index].Acknowledgements.Add(latency)
+}
+
+// addEnrolment takes the result of the call name. latencies is a histogram of the summary.
+func (m *metrics) addEnrolment(name string, latencies *history.Histogram, latency time.Duration, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err != nil {
+		m.summary.Failures[name+": "+describeCause(err)]++
+	} else {
+		latencies.Add(latency)
+	}
 }
 
 // describeCause returns a description of err that names no group or user.

@@ -14,8 +14,8 @@ func (w *worker) selectReturningDevices() {
 	userCounts := []int{min(w.Workload.Population.OrganizationSize, len(w.plan.Users)), len(w.plan.Users)}
 	for draw := range returningUserCount {
 		index := len(w.plan.Revocations) + random.IntN(userCounts[draw%2]-len(w.plan.Revocations))
-		if user := w.plan.Users[index]; user.OnlineCount < user.DeviceCount {
-			offset := user.OnlineCount + random.IntN(user.DeviceCount-user.OnlineCount)
+		if user := w.plan.Users[index]; user.OnlineCount < user.DeviceCount-user.LostCount {
+			offset := user.OnlineCount + random.IntN(user.DeviceCount-user.LostCount-user.OnlineCount)
 			if d := w.devices[user.FirstDevice+offset]; d != nil {
 				d.isReturning = true
 			}

@@ -111,6 +111,7 @@ type worker struct {
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
 	keyPackages []*engine.KeyPackage
 	revocations []*revocation
+	incident    *incident // nil except in worker 0 of a workload with an incident
 	// malformedCommits is the set of each malformedCommit that a device has reported.
 	malformedCommits sync.Map
 	scheduled        scheduledTraffic
@@ -158,7 +159,9 @@ func (w *worker) runAndRecord(ctx context.Context, phases ...func(context.Contex
 // selectPhases also prepares the files of a saved population.
 func (w *worker) selectPhases() (phases []func(context.Context) error, err error) {
 	phases = append(phases, w.connectCluster, w.selectShare)
-	finalPhases := []func(context.Context) error{w.prepareRevocations, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun}
+	finalPhases := []func(context.Context) error{
+		w.prepareRevocations, w.prepareIncident, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun,
+	}
 	if w.DerivesPopulation {
 		phases = append(phases, w.derivePopulation, w.joinBarrier, w.verifyFirstAccount, w.verifySample, w.settleHomes)
 		return append(phases, finalPhases...), nil
@@ -255,7 +258,13 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	for _, r := range w.revocations {
 		tasks.Go(func() { r.runScenario(ctx, start.Add(r.ReportAt), healed) })
 	}
+	if w.incident != nil {
+		tasks.Go(func() { w.reportError("run the incident", w.incident.runJob(ctx, start, healed)) })
+	}
+	var recoveredDevices []*simulatedDevice
+	tasks.Go(func() { recoveredDevices = w.runEnrolments(ctx, start) })
 	tasks.Wait()
+	w.devices = append(w.devices, recoveredDevices...)
 	for _, r := range w.revocations {
 		r.setFullResources(ctx)
 	}
@@ -280,6 +289,9 @@ func (w *worker) saveMeasurements(context.Context) error {
 }
 
 func (w *worker) recordSummary(recorder *history.Recorder) {
+	if w.incident != nil {
+		recorder.Record(&history.History{Incidents: []*history.Incident{w.incident.record}})
+	}
 	summary := w.metrics.buildSummary()
 	summary.Workload, summary.Seed = w.Workload.Name, w.Workload.Seed
 	summary.Worker, summary.WorkerCount = uint32(w.WorkerIndex), uint32(w.Workers.Count)

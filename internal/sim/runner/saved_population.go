@@ -45,6 +45,7 @@ func (w *worker) describePopulation() string {
 	text, _ := json.Marshal([]any{
 		populationFormatVersion, w.Workers, w.External != nil,
 		w.Workload.Name, w.Workload.Seed, w.Workload.Cluster, w.Workload.Population, w.Workload.HotGroups, w.Workload.Revocations,
+		w.Workload.Incident,
 	})
 	return string(text)
 }

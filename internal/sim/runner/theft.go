@@ -88,7 +88,7 @@ func (t *theft) runRevocation(ctx context.Context, listReader *administrator, he
 	startUsabilityWait := func() { usability.Go(func() { t.recordUsableTime(pending) }) }
 	startReport := sync.OnceFunc(func() { tasks.Go(func() { t.reportDevice(ctx, pending) }) })
 	isFirst := t.record.PreviousCount == 0
-	if !isFirst || t.ReportedBy == workload.ReportedByAdmin {
+	if !isFirst || t.ReportedBy != workload.ReportedBySibling {
 		startReport()
 	}
 	tasks.Go(func() { t.watchPendingList(pending, listReader) })
@@ -178,8 +178,8 @@ func (t *theft) waitForEnforcement(ctx context.Context) bool {
 
 // expectsStatus reports whether a client can still hear a result that needs no sibling, or a sibling runs.
 func (t *theft) expectsStatus() bool {
-	isPollingForSeal := t.ReportedBy == workload.ReportedByAdmin && !isClosed(t.sealed)
-	return !isClosed(t.acknowledged) || isPollingForSeal || t.findLiveSibling() != nil
+	isPollingForSeal := t.ReportedBy != workload.ReportedBySibling && !isClosed(t.sealed)
+	return !isClosed(t.acknowledged) || isPollingForSeal || t.findLiveSibling() != nil || t.expectsEviction()
 }
 
 // waitForDone waits only for the acknowledgement and the seal if no sibling is left to refresh.

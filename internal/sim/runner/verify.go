@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -55,6 +56,7 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		w.waitForWorkers,
 		v.sendProbes,
 		w.waitForWorkers,
+		newReportingStep(w, "wait for evictions", w.revocations, waitForEvictions),
 		func(ctx context.Context) error {
 			return v.waitForPushes(ctx, func(_ *simulatedDevice, group uint64) bool { return w.hasUnplannedRecords(group) })
 		},
@@ -107,13 +109,23 @@ func (v *verifier) getSession(user int) *transport.Session {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.sessions[user] == nil {
-		key := v.getFirstDevice(user).PrivateKey()
-		if v.plan.IsRevoked(user) {
-			key = v.findRevocation(user).siblings[0].privateKey
-		}
+		key := v.getSurvivingKey(user)
 		v.sessions[user] = v.setupClients[user%len(v.setupClients)].OpenSession(v.formatUserName(user), key, transport.Handler{})
 	}
 	return v.sessions[user]
+}
+
+// getSurvivingKey requires a derived population if another worker hosts user.
+func (v *verifier) getSurvivingKey(user int) ed25519.PrivateKey {
+	switch planned := v.plan.Users[user]; {
+	case !v.isLocal(user):
+		return ed25519.NewKeyFromSeed(v.derived.DeriveDeviceSeed(planned.FirstDevice))
+	case v.plan.IsRevoked(user):
+		return v.findRevocation(user).siblings[0].privateKey
+	case planned.LostCount == planned.DeviceCount:
+		return v.listDevices(func(d *simulatedDevice) bool { return d.isRecovered && d.user == user })[0].PrivateKey()
+	}
+	return v.getFirstDevice(user).PrivateKey()
 }
 
 func (v *verifier) addOwnedGroups() {
@@ -151,7 +163,12 @@ func (v *verifier) addRevokedMember(id engine.GroupID, r *revocation) {
 	defer v.mutex.Unlock()
 	g := v.groups[id]
 	if g == nil && len(r.siblings) == 0 {
-		return // No local session can read the log.
+		planned := v.plan.FindGroup(observe.GetGroupKey(id[:]))
+		if planned == nil || v.derived == nil {
+			return // No local session can read the log.
+		}
+		g = &auditedGroup{id: id, reader: int(planned.Members[0])}
+		v.groups[id] = g
 	} else if g == nil {
 		// Outside the plan, this is a group of the stolen device. It has no other member to send the probe.
 		g = &auditedGroup{id: id, reader: r.User, isOwned: v.plan.FindGroup(observe.GetGroupKey(id[:])) == nil}

@@ -31,6 +31,7 @@ var requiredKeys = map[string]string{
 	"surge":            "at",
 	"hot_groups":       "count size commits_per_second messages_per_second",
 	"revocations":      "at users groups devices reported_by sibling_state sibling_cores sibling_round_trip sibling_mbit_per_second",
+	"incident":         "at users users_without_device devices",
 	"faults":           "kind target duration",
 	"random_faults":    "mean_interval max_duration",
 }
@@ -103,6 +104,7 @@ func (v *validator) checkWorkload(w *Workload) {
 	}
 	v.require(revokedCount < organizationSize,
 		"revocations name %d users, expected fewer than the %d of the first organization", revokedCount, organizationSize)
+	v.checkIncident(w, organizationSize-revokedCount)
 	for index, hot := range w.HotGroups {
 		path := fmt.Sprintf("hot_groups[%d].", index)
 		checkBounds(v, path+"count", hot.Count, 0, 100_000)
@@ -178,7 +180,7 @@ func (v *validator) checkRevocation(path string, r *Revocation, duration time.Du
 	checkBounds(v, path+"crash_at_progress", r.CrashAtProgress, 0, 1)
 	checkBounds(v, path+"stolen_action_percent", r.StolenActionPercent, 0, 100)
 	checkBounds(v, path+"stale_key_package_adds", r.StaleKeyPackageAdds, 0, 10_000)
-	v.checkChoice(path+"reported_by", r.ReportedBy, ReportedBySibling, ReportedByAdmin)
+	v.checkChoice(path+"reported_by", r.ReportedBy, ReportedBySibling, ReportedByAdmin, ReportedByIncident)
 	for _, action := range r.StolenDeviceActions {
 		v.checkChoice(path+"stolen_device_actions", action, stolenActions...)
 	}
@@ -193,6 +195,30 @@ func (v *validator) checkRevocation(path string, r *Revocation, duration time.Du
 	v.require(r.MissedCommits == 0 || canMissCommits, "%smissed_commits needs a stale, restored or offline sibling", path)
 	v.require(r.SiblingReturnsAfter.Duration == 0 || slices.Contains(r.SiblingStates, SiblingOffline),
 		"%ssibling_returns_after needs an offline sibling", path)
+}
+
+func (v *validator) checkIncident(w *Workload, backgroundUserCount int) {
+	i := w.Incident
+	for index, r := range w.Revocations {
+		isValid := i != nil && r.At == i.At && r.Interval.Duration == 0 && r.StolenDeviceCount == 1
+		v.require(r.ReportedBy != ReportedByIncident || isValid,
+			"revocations[%d].reported_by is %q, which needs an [incident] with the same at, no interval and one stolen device",
+			index, r.ReportedBy)
+	}
+	if i == nil {
+		return
+	}
+	v.require(i.At.Duration <= w.Duration.Duration, "incident.at is %v, after duration %v", i.At, w.Duration)
+	checkBounds(v, "incident.users", i.UserCount, 1, backgroundUserCount-1)
+	checkBounds(v, "incident.users_without_device", i.LockedOutUserCount, 0, i.UserCount)
+	checkBounds(v, "incident.devices", i.DeviceCount, i.UserCount, i.UserCount+i.LockedOutUserCount*(korvelv1.MaxDevices-1))
+	checkBounds(v, "incident.recoveries", i.RecoveryCount, 0, i.LockedOutUserCount)
+	checkBounds(v, "incident.enrolments", i.EnrolmentCount, 0, maxCount)
+	isInRange := i.At.Duration < i.RecoveriesAt.Duration && i.RecoveriesAt.Duration <= w.Duration.Duration
+	v.require(i.RecoveryCount+i.EnrolmentCount == 0 || isInRange,
+		"incident.recoveries_at is %v, expected a time after at %v and within duration %v", i.RecoveriesAt, i.At, w.Duration)
+	v.require(!slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == FaultRestore }),
+		"a fault of kind %q can lose the job of [incident]", FaultRestore)
 }
 
 // MissesCommits reports whether a sibling in state is stopped before the missed commits are made.

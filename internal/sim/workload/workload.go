@@ -23,6 +23,8 @@ var ErrInvalid = errors.New("invalid workload")
 const (
 	ReportedBySibling = "sibling"
 	ReportedByAdmin   = "admin"
+	// ReportedByIncident puts the stolen device into the list of the Incident.
+	ReportedByIncident = "incident"
 )
 
 // Values of Revocation.SiblingStates.
@@ -123,6 +125,7 @@ type Workload struct {
 	Surge        *Surge        `toml:"surge"`
 	HotGroups    []HotGroups   `toml:"hot_groups"`
 	Revocations  []Revocation  `toml:"revocations"`
+	Incident     *Incident     `toml:"incident"`
 	Faults       []Fault       `toml:"faults"`
 	RandomFaults *RandomFaults `toml:"random_faults"`
 }
@@ -225,6 +228,19 @@ type Revocation struct {
 	StolenDeviceActions  []string `toml:"stolen_device_actions"`
 	StolenActionPercent  int      `toml:"stolen_action_percent"`
 	StaleKeyPackageAdds  int      `toml:"stale_key_package_adds"`
+}
+
+// Incident is the [incident] table: one revocation job for background users of the first organization.
+type Incident struct {
+	At        Duration `toml:"at"`
+	UserCount int      `toml:"users"`
+	// LockedOutUserCount of the users lose every device. Each other user loses one of DeviceCount.
+	LockedOutUserCount int `toml:"users_without_device"`
+	DeviceCount        int `toml:"devices"`
+	// The recoveries and the enrolments of new users are spread from RecoveriesAt to the end of the measured phase.
+	RecoveriesAt   Duration `toml:"recoveries_at"`
+	RecoveryCount  int      `toml:"recoveries"`
+	EnrolmentCount int      `toml:"enrolments"`
 }
 
 // Fault is one [[faults]] table. Exactly one of At and AtProgress is set.
