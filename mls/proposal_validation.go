@@ -25,6 +25,16 @@ func (p *PublicGroup) VerifyProposal(message *Message) (*VerifiedProposal, error
 	return p.verifyProposal(p.config, content)
 }
 
+// ComputeProposalRef returns the reference by which a commit covers message, a
+// proposal of the current epoch (RFC 9420, section 5.2). It verifies no signature.
+func (p *PublicGroup) ComputeProposalRef(message *Message) ([]byte, error) {
+	content, err := p.unwrapHandshake(message, ContentProposal)
+	if err != nil {
+		return nil, err
+	}
+	return content.computeProposalRef(p.Context().Suite), nil
+}
+
 // VerifyProposal authenticates a proposal of either wire format and validates it
 // on its own. A Group stores no proposals: the caller keeps message and passes it
 // to [Group.Commit] or [Group.ProcessCommit].

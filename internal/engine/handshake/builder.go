@@ -105,7 +105,7 @@ func (b Builder) Prepare(plan Plan, conflict *korvelv1.Conflict, generation acco
 	}
 	prepared.Request.GetCommit().RoundTripMs = b.author.Session.GetRoundTripMs()
 	prepared.BaseSequence, prepared.ServesOtherUser = b.t.Sequence, servesOtherUser(committed.Summary)
-	prepared.HeldProposals, prepared.Request.GetCommit().CanPropose = held, canPropose
+	prepared.HeldProposals, prepared.Request.GetCommit().CanPropose = slices.Concat(held, plan.evictions), canPropose
 	prepared.Request.GetCommit().OnlyEndsEpoch = plan.OnlyEndsEpoch
 	prepared.Request.GetCommit().ConfirmsEpoch = !b.t.Repair.IsPending()
 	addRecoveryEntries(prepared.Request.GetCommit(), plan.RecoveryKeys, committed.RecoveryEntries)
@@ -185,7 +185,7 @@ func (b Builder) buildCommitOptions(
 	}
 	removed = append(removed, b.carryEdits(&options, plan, conflict.GetChanges())...)
 	if !conflict.GetOmitServiceProposals() && !b.defersEvictions(plan) {
-		held = slices.Concat(b.t.ServiceProposals(), held)
+		held = slices.Concat(b.t.ServiceProposals(), plan.evictions, held)
 	}
 	options.References, err = b.t.SelectProposals(held, removed)
 	return options, err

@@ -36,6 +36,8 @@ type Plan struct {
 	FinishesRebuild bool
 	// RecoveryKeys, if not nil, get recovery entries. The commit then fails if any leaf of replace has changed.
 	RecoveryKeys *korvelv1.RecoveryKeys
+	// evictions are verified proposals of the service that are not in the log.
+	evictions [][]byte
 }
 
 // PlanEpochEnd returns a plan that any member's commit in epoch makes obsolete.

@@ -6,6 +6,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
@@ -63,6 +64,25 @@ func (b Builder) resolveReplacements(offered []*korvelv1.Replacement) (resolved 
 	return resolved, nil
 }
 
+// verifyEvictions returns the valid evictions of other members among offered, unless the commit must defer them.
+func (b Builder) verifyEvictions(offered []*korvelv1.Replacement) (evictions [][]byte, _ error) {
+	if b.defersEvictions(Plan{}) {
+		return nil, nil
+	}
+	for _, candidate := range offered {
+		if len(candidate.Eviction) == 0 {
+			continue
+		}
+		message, err := replica.VerifyServiceRemove(b.t.MLS(), candidate.Eviction)
+		if failure.IsTransient(err) {
+			return nil, err
+		} else if err == nil && message.Public.Proposal.Removed != b.t.MLS().OwnIndex() {
+			evictions = append(evictions, candidate.Eviction)
+		}
+	}
+	return evictions, nil
+}
+
 // PrepareReplacements builds a commit of the own leaf and of offered. If one of them makes it invalid, it takes a half
 // that is valid, and the service offers the others again. It returns ErrStateChanged if there is none.
 func (b Builder) PrepareReplacements(offered []*korvelv1.Replacement, generation account.Generation) (*Submission, error) {
@@ -70,8 +90,14 @@ func (b Builder) PrepareReplacements(offered []*korvelv1.Replacement, generation
 	if err != nil {
 		return nil, err
 	}
-	for parts := [][]pendingchange.Replacement{resolved}; len(parts) > 0 && len(resolved) > 0; parts = parts[1:] {
-		prepared, err := b.Prepare(planReplacements(parts[0]), nil, generation)
+	evictions, err := b.verifyEvictions(offered)
+	if err != nil {
+		return nil, err
+	}
+	for parts := [][]pendingchange.Replacement{resolved}; len(parts) > 0 && len(resolved)+len(evictions) > 0; parts = parts[1:] {
+		plan := planReplacements(parts[0])
+		plan.evictions = evictions
+		prepared, err := b.Prepare(plan, nil, generation)
 		if !failure.IsAny(err, mls.ErrInvalidKeyPackage, mls.ErrDuplicateKey, mls.ErrInvalidLeaf) || failure.IsTransient(err) {
 			return prepared, err
 		} else if half := len(parts[0]) / 2; half > 0 {

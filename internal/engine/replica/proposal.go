@@ -26,7 +26,8 @@ func ParseProposal(body []byte, sender mls.SenderType, proposalType mls.Proposal
 	return message, nil
 }
 
-func verifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
+// VerifyServiceRemove returns the proposal in body if it is a valid Remove by the service in the epoch of state.
+func VerifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
 	message, err := ParseProposal(body, mls.SenderExternal, mls.ProposalRemove)
 	if err == nil {
 		_, err = state.VerifyProposal(message)
@@ -38,7 +39,7 @@ func verifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
 // 12.1), and schedules their commit. Any other would make every commit of this device fail.
 func (t *Transaction) addProposals(proposals ...[]byte) error {
 	for _, body := range proposals {
-		message, err := verifyServiceRemove(t.mls, body)
+		message, err := VerifyServiceRemove(t.mls, body)
 		if failure.IsTransient(err) {
 			return err
 		} else if err != nil {

@@ -76,7 +76,7 @@ func (r *Replica) loadState() error {
 	if state.mls, err = mls.LoadGroup(r.pool.mlsConfig, stored.MlsState, tree); err == nil {
 		// Format version 1 stored proposals without verifying them.
 		state.proposals = slices.DeleteFunc(state.proposals, func(body []byte) bool {
-			_, err := verifyServiceRemove(state.mls, body)
+			_, err := VerifyServiceRemove(state.mls, body)
 			return err != nil && !failure.IsTransient(err)
 		})
 		r.secrets.secretState = state

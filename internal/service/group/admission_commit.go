@@ -157,7 +157,9 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	var proposers []string
 	for _, proposal := range held.listCovered(h) {
 		record.Proposals = append(record.Proposals, proposal.Record.Body)
-		proposals, proposers = append(proposals, proposal.message), append(proposers, proposal.Record.User)
+		if proposals = append(proposals, proposal.message); proposal.eviction == nil {
+			proposers = append(proposers, proposal.Record.User)
+		}
 	}
 	for _, removal := range removals {
 		if message, err := mls.ParseMessage(removal.Proposal); err == nil {

@@ -3,12 +3,15 @@ package group
 import (
 	"crypto/sha256"
 
+	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// HeldProposal is a validated Update that waits outside the log for a commit to cover it.
+// HeldProposal is a validated Update, or an eviction, that waits outside the log for a commit to cover it.
 type HeldProposal struct {
+	// eviction is nil for an Update.
+	eviction  *grouppb.Removal
 	Record    *korvelv1.Record
 	message   *mls.Message
 	reference string
@@ -40,6 +43,40 @@ func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
 	}
 	record := &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: h.Epoch, User: h.User, Body: h.encoded}
 	return &HeldProposal{Record: record, message: h.message, reference: string(verified.Reference)}, nil
+}
+
+// buildEviction returns the proposal to remove the leaf of offer's user in epoch.
+func (a *Admitter) buildEviction(epoch *Epoch, offer *Offer) (*HeldProposal, error) {
+	removal := &grouppb.Removal{User: offer.User, EvictBelowCount: offer.RevocationCount}
+	if err := a.signRemoval(epoch.Public, removal); err != nil {
+		return nil, err
+	}
+	message, err := mls.ParseMessage(removal.Proposal)
+	if err != nil {
+		return nil, err
+	}
+	reference, err := epoch.Public.ComputeProposalRef(message)
+	record := &korvelv1.Record{Kind: korvelv1.Record_PROPOSAL, Epoch: epoch.Public.Epoch(), Body: removal.Proposal}
+	return &HeldProposal{Record: record, eviction: removal, message: message, reference: string(reference)}, err
+}
+
+// ListEvictedUsers returns the users whom commit evicts by one of the proposals, which are all evictions.
+func (h HeldProposals) ListEvictedUsers(commit *Handshake) (users []string) {
+	for _, proposal := range h.listCovered(commit) {
+		users = append(users, proposal.eviction.User)
+	}
+	return users
+}
+
+// AddEvictions adds those of evictions that commit covers, unless removals has the user. It returns their removals.
+func (h *HeldProposals) AddEvictions(evictions HeldProposals, commit *Handshake, removals []*grouppb.Removal) (added []*grouppb.Removal) {
+	for _, proposal := range evictions.listCovered(commit) {
+		if !HasRemoval(removals, proposal.eviction.User) {
+			h.Add(proposal)
+			added = append(added, proposal.eviction.CloneVT())
+		}
+	}
+	return added
 }
 
 // listCovered returns the proposals that commit covers, in its order.

@@ -33,6 +33,11 @@ func (v *View) ListRemovals(id ID, row *grouppb.Group) (removals []*grouppb.Remo
 	return removals
 }
 
+// HasRemoval reports whether one of removals is that of user.
+func HasRemoval(removals []*grouppb.Removal, user string) bool {
+	return slices.ContainsFunc(removals, func(removal *grouppb.Removal) bool { return removal.User == user })
+}
+
 // FindRebuildEscrowKey returns Removal.EscrowKey for the group whose row is given.
 func (v *View) FindRebuildEscrowKey(row *grouppb.Group, user string) []byte {
 	if row.GetRebuild() == nil {

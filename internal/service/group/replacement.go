@@ -80,27 +80,39 @@ func (v *View) acceptsReplacement(id ID, user string, revocationCount uint64) bo
 		v.GetMinimum(user).GetRevocationCount() <= revocationCount
 }
 
-// ListUsableOffers returns those of offers that a commit of the group can carry.
+// ListUsableOffers returns those of offers that a commit of the group can carry. It omits an eviction that the log
+// proposes.
 func (v *View) ListUsableOffers(id ID, offers []*Offer) (usable []*Offer) {
+	hasRemovals := slices.ContainsFunc(offers, (*Offer).IsEviction) && v.GetGroup(id).GetHasRemovals()
 	for _, offer := range offers {
-		if v.acceptsReplacement(id, offer.User, offer.RevocationCount) {
+		isProposed := hasRemovals && offer.IsEviction() && v.GetRemoval(id, offer.User) != nil
+		if !isProposed && v.acceptsReplacement(id, offer.User, offer.RevocationCount) {
 			usable = append(usable, offer)
 		}
 	}
 	return usable
 }
 
-// BuildInvitation returns the invitation to commit a prefix of offers in e.
-func (e *Epoch) BuildInvitation(offers []*Offer) (*korvelv1.CommitInvitation, error) {
-	invitation := &korvelv1.CommitInvitation{Epoch: e.Public.Epoch()}
+// BuildInvitation returns the invitation to commit a prefix of offers in epoch, and the proposals of its evictions.
+func (a *Admitter) BuildInvitation(epoch *Epoch, offers []*Offer) (_ *korvelv1.CommitInvitation, evictions HeldProposals, _ error) {
+	invitation := &korvelv1.CommitInvitation{Epoch: epoch.Public.Epoch()}
 	for _, offer := range offers[:min(len(offers), maxInvitedReplacements)] {
-		_, leaf, err := e.Public.Tree().FindLeaf([]byte(offer.User))
+		if offer.IsEviction() {
+			eviction, err := a.buildEviction(epoch, offer)
+			if err != nil {
+				return nil, nil, err
+			}
+			evictions.Add(eviction)
+			invitation.Replacements = append(invitation.Replacements, &korvelv1.Replacement{Eviction: eviction.Record.Body})
+			continue
+		}
+		_, leaf, err := epoch.Public.Tree().FindLeaf([]byte(offer.User))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		invitation.Replacements = append(invitation.Replacements, selectEndorsement(offer.OfferRequest, leaf))
 	}
-	return invitation, nil
+	return invitation, evictions, nil
 }
 
 func selectEndorsement(offer *servicepb.OfferRequest, leaf *mls.LeafNode) *korvelv1.Replacement {
@@ -113,10 +125,14 @@ func selectEndorsement(offer *servicepb.OfferRequest, leaf *mls.LeafNode) *korve
 	return selected
 }
 
-// Offer is a Replacement that an account has offered to one shard.
+// Offer is a Replacement that an account has offered to one shard, or else a revocation job's eviction.
 type Offer struct {
 	*servicepb.OfferRequest
 	ReceiptTime time.Time
-	// ReportUnattended tells the siblings that no other member commits the offer in a group. It does not block.
+	// ReportUnattended takes a group in which no other member commits the offer. It tells the siblings, or proposes the
+	// eviction in the log, and does not block.
 	ReportUnattended func(ID)
 }
+
+// IsEviction reports whether o removes a leaf below RevocationCount without replacing it.
+func (o *Offer) IsEviction() bool { return o.Replacement == nil }

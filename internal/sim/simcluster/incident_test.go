@@ -33,8 +33,8 @@ func TestIncidentTakesAboutOneCommitForEachGroup(t *testing.T) {
 	t.Parallel()
 	i := runIncident(t).Incident
 	// A group with a waiting sender does not collect its offers.
-	if i.CommitCount > i.GroupCount*5/4 || *i.DoneMs > 10_000 {
-		t.Errorf("%d commits in %d groups took %.0f ms, expected at most a quarter more, and 10 s", i.CommitCount, i.GroupCount, *i.DoneMs)
+	if i.CommitCount > i.GroupCount*5/4 || *i.DoneMs > 4000 {
+		t.Errorf("%d commits in %d groups took %.0f ms, expected at most a quarter more, and 4 s", i.CommitCount, i.GroupCount, *i.DoneMs)
 	}
 }
 

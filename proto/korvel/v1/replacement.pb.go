@@ -27,7 +27,10 @@ type Replacement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	KeyPackage []byte                 `protobuf:"bytes,1,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
 	// One for each key that a stale leaf may have. An invitation has at most that of the group's leaf.
-	Endorsements  []*Endorsement `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	Endorsements []*Endorsement `protobuf:"bytes,2,rep,name=endorsements,proto3" json:"endorsements,omitempty"`
+	// Only from the service, instead of the other fields: its proposal (an MLSMessage) to evict a stale leaf in the current
+	// epoch. It is not in the log. A commit covers it by reference, and that commit's Record.proposals then has it.
+	Eviction      []byte `protobuf:"bytes,3,opt,name=eviction,proto3" json:"eviction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +75,13 @@ func (x *Replacement) GetKeyPackage() []byte {
 func (x *Replacement) GetEndorsements() []*Endorsement {
 	if x != nil {
 		return x.Endorsements
+	}
+	return nil
+}
+
+func (x *Replacement) GetEviction() []byte {
+	if x != nil {
+		return x.Eviction
 	}
 	return nil
 }
@@ -134,11 +144,12 @@ var File_proto_korvel_v1_replacement_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_replacement_proto_rawDesc = "" +
 	"\n" +
-	"!proto/korvel/v1/replacement.proto\x12\tkorvel.v1\"j\n" +
+	"!proto/korvel/v1/replacement.proto\x12\tkorvel.v1\"\x86\x01\n" +
 	"\vReplacement\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12:\n" +
-	"\fendorsements\x18\x02 \x03(\v2\x16.korvel.v1.EndorsementR\fendorsements\"P\n" +
+	"\fendorsements\x18\x02 \x03(\v2\x16.korvel.v1.EndorsementR\fendorsements\x12\x1a\n" +
+	"\beviction\x18\x03 \x01(\fR\beviction\"P\n" +
 	"\vEndorsement\x12#\n" +
 	"\rsignature_key\x18\x01 \x01(\fR\fsignatureKey\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignatureB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"

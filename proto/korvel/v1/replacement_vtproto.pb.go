@@ -36,6 +36,11 @@ func (m *Replacement) CloneVT() *Replacement {
 		}
 		r.Endorsements = tmpContainer
 	}
+	if rhs := m.Eviction; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Eviction = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -102,6 +107,13 @@ func (m *Replacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Eviction) > 0 {
+		i -= len(m.Eviction)
+		copy(dAtA[i:], m.Eviction)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Eviction)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Endorsements) > 0 {
 		for iNdEx := len(m.Endorsements) - 1; iNdEx >= 0; iNdEx-- {
@@ -187,6 +199,10 @@ func (m *Replacement) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Eviction)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -305,6 +321,40 @@ func (m *Replacement) UnmarshalVT(dAtA []byte) error {
 			m.Endorsements = append(m.Endorsements, &Endorsement{})
 			if err := m.Endorsements[len(m.Endorsements)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eviction", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Eviction = append(m.Eviction[:0], dAtA[iNdEx:postIndex]...)
+			if m.Eviction == nil {
+				m.Eviction = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -43,8 +43,10 @@ type handshakeCall struct {
 
 	ordinaryWait
 	carriedEdits
-	// replacedUsers are those whose Replacements the commit carries.
+	// replacedUsers are those whose Replacements or held evictions the commit carries.
 	replacedUsers []string
+	// evictions are the held ones. They are not in removals.
+	evictions []*grouppb.Removal
 	// awaitsOtherAccount is set for a refresh that only its removal of a leaving user has delayed.
 	awaitsOtherAccount bool
 
@@ -164,6 +166,7 @@ func (c *handshakeCall) tryCommit() (err error) {
 	}
 	var devices map[string]*korvelv1.ListDevicesResponse
 	held := c.coordinator.CopyHeldProposals()
+	c.evictions = held.AddEvictions(c.coordinator.Offers.GetEvictions(), c.handshake, c.removals)
 	err = c.coordinator.runUnlocked(func() (err error) {
 		if err = c.admitCommit(held); err == nil {
 			devices, err = c.consultAccounts()
@@ -341,7 +344,9 @@ func (c *handshakeCall) consultAccounts() (map[string]*korvelv1.ListDevicesRespo
 }
 
 func (c *handshakeCall) appendCommit() error {
-	err := c.admitter.SettleRemovals(c.admission, c.removals)
+	// The log may have proposed one of the evictions during the validation.
+	evictions := slices.DeleteFunc(c.evictions, func(eviction *grouppb.Removal) bool { return group.HasRemoval(c.removals, eviction.User) })
+	err := c.admitter.SettleRemovals(c.admission, slices.Concat(c.removals, evictions))
 	if err == nil {
 		c.appliedSequence, err = c.proposeAdmission(c.admission, c.hints)
 	}
@@ -351,6 +356,9 @@ func (c *handshakeCall) appendCommit() error {
 			Changes: c.admission.Command.Changes, Proposers: c.admission.Command.Proposers,
 		}, time.Now())
 		c.queueTreeFill()
+	}
+	if err == nil && c.staleLeafCount > 0 {
+		c.jobBacklog.RecordRefresh(c.id)
 	}
 	return err
 }

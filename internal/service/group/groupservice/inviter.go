@@ -14,6 +14,7 @@ import (
 type invitationPlan struct {
 	invitation  *korvelv1.CommitInvitation
 	offers      []*group.Offer
+	evictions   group.HeldProposals
 	memberCount int
 	// neighbors are the users whose commit would refill the nodes that the first Remove blanks.
 	neighbors []string
@@ -93,6 +94,7 @@ func (c *call) planInvitation(coordinator *coordinator, workers *workerPool) (pl
 		}
 	}
 	coordinator.ObserveEpoch(plan.invitation.Epoch)
+	coordinator.Offers.HoldEvictions(plan.evictions)
 	return plan
 }
 
@@ -116,7 +118,7 @@ func (c *call) readInvitationPlan(offers []*group.Offer) (*invitationPlan, error
 		return nil, err
 	}
 	plan.neighbors = epoch.ListNeighbors(plan.offers[0].User)
-	plan.invitation, err = epoch.BuildInvitation(plan.offers)
+	plan.invitation, plan.evictions, err = c.admitter.BuildInvitation(epoch, plan.offers)
 	return plan, err
 }
 
@@ -142,9 +144,11 @@ func (c *call) inviteMember(coordinator *coordinator, plan *invitationPlan) bool
 // buildPushRequests returns the sets of members to try, in order. invitees have had an invitation in this epoch.
 func (c *call) buildPushRequests(plan *invitationPlan, invitees []string) []*servicepb.MemberPushRequest {
 	update := &korvelv1.GroupUpdate{GroupId: c.id[:], CommitInvitation: plan.invitation}
-	var revokedUsers []string
+	var revokedUsers, replacedUsers []string
 	for _, offer := range plan.offers {
-		revokedUsers = append(revokedUsers, offer.User)
+		if revokedUsers = append(revokedUsers, offer.User); !offer.IsEviction() {
+			replacedUsers = append(replacedUsers, offer.User)
+		}
 	}
 	colleagues := &servicepb.MemberPushRequest{Update: update, ExcludedUsers: slices.Concat(invitees, revokedUsers)}
 	// Only the first invitation prefers a neighbor, so that two unresponsive ones cannot fail all.
@@ -152,9 +156,9 @@ func (c *call) buildPushRequests(plan *invitationPlan, invitees []string) []*ser
 		colleagues.PreferredUsers = plan.neighbors
 	}
 	// One sibling's refresh can carry the other users' Replacements. If each made its own, all but one would lose.
-	siblings := &servicepb.MemberPushRequest{Update: update, ExcludedUsers: invitees, IncludedUsers: revokedUsers}
+	siblings := &servicepb.MemberPushRequest{Update: update, ExcludedUsers: invitees, IncludedUsers: replacedUsers}
 	switch {
-	case len(revokedUsers) == 1:
+	case len(revokedUsers) == 1 || len(replacedUsers) == 0:
 		return []*servicepb.MemberPushRequest{colleagues}
 	case len(invitees) == 0:
 		return []*servicepb.MemberPushRequest{colleagues, siblings}

@@ -32,9 +32,7 @@ func (s *service) acceptOffer(ctx context.Context, request *servicepb.OfferReque
 		return nil, err
 	}
 	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(b.memberCount, a.memberCount) })
-	reporter := &unattendedReporter{service: s, ctx: ctx, user: request.User}
-	offer := &group.Offer{OfferRequest: request, ReceiptTime: time.Now(), ReportUnattended: reporter.addGroup}
-	request.GroupIds = nil
+	offer := s.newOffer(ctx, request)
 	for _, target := range targets {
 		go func() { // A commit holds its group's lock until it is in the log.
 			coordinator, unlock := s.coordinators.lockGroup(target.id)
@@ -46,6 +44,13 @@ func (s *service) acceptOffer(ctx context.Context, request *servicepb.OfferReque
 		}()
 	}
 	return &servicepb.Empty{}, nil
+}
+
+// newOffer takes ownership of request, and clears its groups.
+func (s *service) newOffer(ctx context.Context, request *servicepb.OfferRequest) *group.Offer {
+	reporter := &unattendedReporter{service: s, ctx: ctx, user: request.User}
+	request.GroupIds = nil
+	return &group.Offer{OfferRequest: request, ReceiptTime: time.Now(), ReportUnattended: reporter.addGroup}
 }
 
 // unattendedReporter tells one account the groups in which no other member commits its offer. It has one call in flight,

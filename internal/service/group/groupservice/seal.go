@@ -122,12 +122,15 @@ func (c *call) waitAsSender(timeout time.Duration, request *korvelv1.AwaitUnseal
 		if err != nil || len(state.awaitedUsers) == 0 {
 			return state, err
 		}
+		c.expediteBacklog(coordinator)
 		if state.invitation = c.inviteSender(coordinator); state.invitation != nil {
 			return state, nil
 		}
 		now := time.Now()
+		// A proposal in the log would make all members compete with the invited one.
+		polledUsers := slices.DeleteFunc(slices.Clone(state.awaitedUsers), coordinator.Offers.AwaitsEviction)
 		due := coordinator.PollSeal(scheduler.SealPoll{
-			AwaitedUsers: state.awaitedUsers, Waited: earlierWait + now.Sub(start),
+			AwaitedUsers: polledUsers, Waited: earlierWait + now.Sub(start),
 			MaxWait: c.config.MaxSealWait, HasBacklog: c.refreshWorkers.measureBacklog() > 0,
 		}, now)
 		if due != nil {

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -93,6 +95,8 @@ type node struct {
 	fetchWorkers   *workerPool
 	fillBudget     fillBudget
 	invitationLoad scheduler.InvitationLoad
+	// jobSlots bounds the groups that work on the offers of revocation jobs.
+	jobSlots *semaphore.Weighted
 }
 
 type service struct {
@@ -104,6 +108,7 @@ type service struct {
 	siblingTurns siblingTurns
 	outbox       atomic.Pointer[outbox]
 	fillQueue    fillQueue
+	jobBacklog   scheduler.JobBacklog
 	// leadershipStart is nil on a follower.
 	leadershipStart atomic.Pointer[time.Time]
 	// cacheScanEnd is closed when the latest scan of prepareCacheScan has ended.
@@ -137,6 +142,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 		scanWorkers:       newWorkerPool(coreCount-1, ordinaryQueueTimeout),
 		headWorkers:       newWorkerPool(coreCount-1, refreshQueueTimeout),
 		fetchWorkers:      newWorkerPool(coreCount/2, fetchQueueTimeout),
+		jobSlots:          semaphore.NewWeighted(jobSlotCount),
 		issuedCredentials: newIssuedCredentialCache(),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
@@ -221,6 +227,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	tasks.Go(func() { s.runArchiver(ctx) })
 	tasks.Go(func() { s.runTreeFill(ctx) })
 	tasks.Go(func() { s.runCleanup(ctx) })
+	tasks.Go(func() { s.runJobBacklog(ctx) })
 	s.runOutbox(ctx)
 	tasks.Wait()
 }

@@ -106,7 +106,12 @@ func (m *Member) BuildReplacement() *korvelv1.Replacement {
 // BuildReplacingCommit stages a commit of the other users' replacements. It checks none of them.
 func (m *Member) BuildReplacingCommit(replacements []*korvelv1.Replacement) *korvelv1.CommitRequest {
 	var proposals []*mls.Proposal
+	var evictions []*mls.Message
 	for _, replacement := range replacements {
+		if len(replacement.Eviction) > 0 {
+			evictions = append(evictions, Must(mls.ParseMessage(replacement.Eviction)))
+			continue
+		}
 		keyPackage := Must(mls.ParseKeyPackage(replacement.KeyPackage))
 		user := pendingchange.ReadUser(keyPackage.Leaf)
 		_ = m.Group.Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error { // The tree is in memory.
@@ -116,7 +121,7 @@ func (m *Member) BuildReplacingCommit(replacements []*korvelv1.Replacement) *kor
 			return nil
 		})
 	}
-	return m.BuildCommit(nil, proposals...)
+	return m.BuildCommit(evictions, proposals...)
 }
 
 // BuildRemove returns a proposal that removes the member.

@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -29,6 +30,8 @@ type OfferSet struct {
 	// Version changes when a waiting request should call the methods again.
 	Version uint64
 	offers  map[string]*group.Offer
+	// evictions are the proposals of the current epoch's invitations.
+	evictions group.HeldProposals
 	// hasInviter is set between StartInviter and StopInviter. hasNewOffer is set until the next ListOffers.
 	hasInviter, hasNewOffer bool
 
@@ -85,8 +88,23 @@ func (s *OfferSet) HasOtherOffer(user string) bool {
 // HasNewOffer reports an AddOffer, other than a repetition, since the last ListOffers.
 func (s *OfferSet) HasNewOffer() bool { return s.hasNewOffer }
 
-// CheckReplacements returns the users whose Replacements commit carries. Only accounts verify a KeyPackage, so it returns
-// group.ErrConflict for one that is not offered, or was offered to an earlier leader.
+// AwaitsEviction reports whether the inviter is working on the eviction of user.
+func (s *OfferSet) AwaitsEviction(user string) bool {
+	return s.hasInviter && s.offers[user] != nil && s.offers[user].IsEviction()
+}
+
+// HoldEvictions takes the proposals of an invitation for the current epoch.
+func (s *OfferSet) HoldEvictions(evictions group.HeldProposals) {
+	for _, eviction := range evictions {
+		s.evictions.Add(eviction)
+	}
+}
+
+// GetEvictions returns the proposals of HoldEvictions, which the caller must not retain.
+func (s *OfferSet) GetEvictions() group.HeldProposals { return s.evictions }
+
+// CheckReplacements returns the users whose Replacements or held evictions commit carries. Only accounts verify a
+// KeyPackage, so it returns group.ErrConflict for one that is not offered, or was offered to an earlier leader.
 func (s *OfferSet) CheckReplacements(commit *group.Handshake) (users []string, _ error) {
 	for _, keyPackage := range commit.ListReplacements() {
 		user := pendingchange.ReadUser(keyPackage.Leaf)
@@ -95,7 +113,7 @@ func (s *OfferSet) CheckReplacements(commit *group.Handshake) (users []string, _
 		}
 		users = append(users, user)
 	}
-	return users, nil
+	return append(users, s.evictions.ListEvictedUsers(commit)...), nil
 }
 
 // StartInviter returns true if the caller must now invite members, and later call StopInviter.
@@ -178,9 +196,11 @@ func (s *OfferSet) cancelInvitation() {
 // endEpoch forgets the offers that changes have made unnecessary.
 func (s *OfferSet) endEpoch(changes []*grouppb.MemberChange) {
 	for _, change := range changes {
-		if offer := s.offers[change.User]; offer != nil && change.RevocationCount >= offer.RevocationCount {
+		hasNoLeaf := change.State != korvelv1.Membership_MEMBER
+		if offer := s.offers[change.User]; offer != nil && (change.RevocationCount >= offer.RevocationCount || hasNoLeaf) {
 			delete(s.offers, change.User)
 		}
 	}
+	s.evictions = nil
 	s.Version++
 }
