@@ -273,8 +273,9 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		AuthenticateList:          admin.Authenticator{SignIn: n.signIn}.AuthenticateList,
 	}
 	groups := groupservice.Config{
-		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom, IsOnline: publisher.IsOnline,
-		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
+		SelectOfflineGroups: publisher.SelectOfflineGroups,
+		IssuerKeys:          &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SignVoucher: n.secrets.SignVoucher, RequestIssuerKeys: n.requestIssuerPoll,
 		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
 		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,

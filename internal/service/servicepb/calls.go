@@ -169,6 +169,7 @@ const (
 	NodeMethodRetainUsers
 	NodeMethodGetMetrics
 	NodeMethodConfirmPushes
+	NodeMethodSelectOfflineGroups
 )
 
 // MethodReportMessages takes a JSON array of the users who have new messages. An account shard serves it if it has a wake hook.

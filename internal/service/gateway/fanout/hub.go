@@ -94,6 +94,9 @@ func StartHub(ctx context.Context, config Config) *Hub {
 	config.Router.RegisterNodeHandler(servicepb.NodeMethodPushToMember, func(request shard.Request) {
 		request.ServeInGoroutine(h.pushToMember)
 	})
+	config.Router.RegisterNodeHandler(servicepb.NodeMethodSelectOfflineGroups, func(request shard.Request) {
+		request.ServeInGoroutine(h.selectOfflineGroups)
+	})
 	return h
 }
 

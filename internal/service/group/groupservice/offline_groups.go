@@ -2,7 +2,6 @@ package groupservice
 
 import (
 	"context"
-	"slices"
 
 	"korvel.example/korvel/internal/service/servicepb"
 )
@@ -11,8 +10,5 @@ func (s *service) selectOfflineGroups(ctx context.Context, groups *servicepb.Gro
 	if err := s.replica.ReadBarrier(ctx); err != nil { // No gateway follows a deposed leader.
 		return nil, err
 	}
-	groups.GroupIds = slices.DeleteFunc(groups.GroupIds, func(groupID []byte) bool {
-		return s.config.IsOnline == nil || s.config.IsOnline(s.replica.ShardID(), string(groupID))
-	})
-	return groups, nil
+	return &servicepb.GroupIDs{GroupIds: s.config.SelectOfflineGroups(ctx, s.replica.ShardID(), groups.GroupIds)}, nil
 }

@@ -53,8 +53,8 @@ type Config struct {
 	// PushToOneMember pushes an update to one connected device, and returns its user. The default, "", means
 	// that there is none.
 	PushToOneMember func(context.Context, shard.ID, *servicepb.MemberPushRequest, time.Duration) (user string)
-	// IsOnline reports whether any gateway has a session of a member of the group. The default is always true.
-	IsOnline func(id shard.ID, groupID string) bool
+	// SelectOfflineGroups returns the groups in which no member has a connected device. The default returns none.
+	SelectOfflineGroups func(ctx context.Context, id shard.ID, groupIDs [][]byte) [][]byte
 	// ExpectRefreshes, if set, is called on the leader before it seals groupCount groups.
 	ExpectRefreshes func(groupCount int)
 	// Retention is the minimum time for which a record is kept.
@@ -129,6 +129,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 	}
 	if config.PushToOneMember == nil {
 		config.PushToOneMember = func(context.Context, shard.ID, *servicepb.MemberPushRequest, time.Duration) string { return "" }
+	}
+	if config.SelectOfflineGroups == nil {
+		config.SelectOfflineGroups = func(context.Context, shard.ID, [][]byte) [][]byte { return nil }
 	}
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
