@@ -382,6 +382,7 @@ func (a *Account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 func (a *Account) reportChange(event refresh.AccountChanged, changedGroups []api.GroupID) {
 	event.RevocationCount, event.AwaitsCredential = a.stored.RevocationCount, !a.hasCurrentCredential()
 	for _, status := range a.revocations {
+		event.IsJob = event.IsJob || status.RevocationCount == event.RevocationCount && status.JobId != ""
 		if !status.Done {
 			event.RevokedTags = append(event.RevokedTags, korvelv1.ComputeDeviceTag(status.DeviceKey))
 		}

@@ -50,6 +50,8 @@ type AccountChanged struct {
 	OwnCount uint64
 	// AwaitsCredential means that no attempt can succeed until an inner commit has.
 	AwaitsCredential bool
+	// IsJob means that a revocation job has recorded the latest revocation.
+	IsJob bool
 	// RevokedTags identifies the devices whose revocation is not done.
 	RevokedTags []uint32
 	Groups      []Group

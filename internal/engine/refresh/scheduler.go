@@ -13,6 +13,8 @@ const (
 	// The service reports each group in which no member commits the Replacement. Under overload, commits of the siblings
 	// would only add work, so they take over all groups only after memberTakeoverFactor times Config.TakeoverTimeout.
 	memberTakeoverFactor = 10
+	// jobTakeoverFactor replaces it for a revocation job, whose offers a group may collect for 20 s.
+	jobTakeoverFactor = 20
 	// minTimerInterval bounds the rate of TimerFired, which visits every attempt.
 	minTimerInterval = 20 * time.Millisecond
 )
@@ -38,6 +40,7 @@ type Scheduler struct {
 	revokedTags               []uint32
 	isResumed                 bool
 	awaitsCredential          bool
+	isJob                     bool
 	reportCount               int
 	// uploadedCount is the revocation count of the latest Replacement that this device has uploaded.
 	uploadedCount uint64
@@ -150,7 +153,11 @@ func (s *Scheduler) takeOverIfStalled() {
 		s.raiseOwnCount(s.revocationCount)
 	}
 	awaitsMembers := s.IsResponsible() && len(s.leaves) > 0 && !s.hasTakenOver
-	if awaitsMembers && s.hasExpired(s.progressTime.Add(memberTakeoverFactor*s.Config.TakeoverTimeout)) {
+	timeout := memberTakeoverFactor * s.Config.TakeoverTimeout
+	if s.isJob {
+		timeout = jobTakeoverFactor * s.Config.TakeoverTimeout
+	}
+	if awaitsMembers && s.hasExpired(s.progressTime.Add(timeout)) {
 		s.hasTakenOver, s.isQueueOutdated = true, true
 	}
 }
@@ -207,7 +214,7 @@ func (e AccountChanged) applyTo(s *Scheduler) {
 	if !slices.Equal(e.RevokedTags, s.revokedTags) {
 		s.revokedTags, s.isQueueOutdated = e.RevokedTags, true
 	}
-	s.awaitsCredential = e.AwaitsCredential
+	s.awaitsCredential, s.isJob = e.AwaitsCredential, e.IsJob
 	for _, group := range e.Groups {
 		s.updateLeaf(group)
 	}
