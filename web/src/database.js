@@ -51,12 +51,15 @@ async function selectBucketName(name) {
 export class Database {
   #connection;
   #bucketName;
+  // Unless a bucket's IDBFactory stays referenced, Chromium eventually never completes the write of a large value.
+  #factory;
   #encryptionKey;
 
   async open(name) {
     this.#bucketName = await selectBucketName(name);
     const bucket = this.#bucketName && (await navigator.storageBuckets.open(this.#bucketName, { persisted: true }));
-    const request = (bucket?.indexedDB ?? indexedDB).open(name, 1);
+    this.#factory = bucket?.indexedDB ?? indexedDB;
+    const request = this.#factory.open(name, 1);
     request.onupgradeneeded = () => {
       for (const table of [KEY_TABLE, ...ENCRYPTED_TABLES]) request.result.createObjectStore(table);
     };

@@ -1,5 +1,15 @@
 import { config, openSession, requireEqual, requireError } from "./helpers.js";
 
+// These writes allocate enough for several garbage collections in the worker.
+async function checkLargeWrites() {
+  const session = await openSession({ ...config, storeName: "large" });
+  for (let index = 0; index < 12; index++) {
+    const timeout = new Promise((resolve) => setTimeout(resolve, 60_000, `write ${index} pending after 60 s`));
+    requireEqual(await Promise.race([session.writeItems([["draft", "x".repeat(2 << 20)]]), timeout]), undefined);
+  }
+  await session.close();
+}
+
 async function checkWriteOrder() {
   const session = await openSession({ ...config, storeName: "order" });
   await Promise.all([session.writeItems([["draft", "x".repeat(16 << 20)]]), session.writeItems([["draft", null]])]);
@@ -37,6 +47,7 @@ async function checkLockoutWithFullQuota() {
 }
 
 export async function runChecks() {
+  await checkLargeWrites();
   await checkWriteOrder();
   await checkLockoutWithFullQuota();
 }
