@@ -120,6 +120,10 @@ The two thieves in 3,000 groups, whose siblings were stale, were done after 2.1 
 - **The acknowledgement** is later than in the first run, by 160 and 60 ms at the median. It now waits for the archive of the account and of each sealed shard. Done did not move, since the refreshes take longer.
 - Two data nodes judged their disks slow three times, although a sync took 0.9 ms on average. We did not find out whether the host had stalled them.
 
+## The third run: all of peak.toml
+The question: do the defaults carry the whole of `workloads/peak.toml`, with messages of up to 8 KB, all kinds of siblings, a killed leader and two partitions, now that the nodes also isolate organizations,
+wrap messages in sealed groups and back every entry up? On one machine the fault test saturates the generator, so it cannot separate the service's limits from the simulator's. A copy at a hundredth of the size passed there.
+
 ## What stands in the way
 No speed work has followed yet. A large revocation takes 4.6 times its limit, and half of that is the wait for the last committers. Machines that get a quarter to a half of their CPU time also fail every run on such hosts, so a peak without a failed call needs
 spare workers, or the simulator must move devices away from a starved one.
