@@ -82,12 +82,12 @@ func TestRunAndCheckGiveTheSameReport(t *testing.T) {
 const workerCount = 4
 
 // runWorkers runs tinyWorkload on cluster. listFlags receives a path prefix in directory for each worker.
-func runWorkers(t *testing.T, cluster *localcluster.Cluster, directory string, listFlags func(path string) []string) {
+func runWorkers(t *testing.T, cluster *localcluster.Cluster, workloadPath, directory string, listFlags func(path string) []string) {
 	t.Helper()
 	workers, ctx := errgroup.WithContext(t.Context())
 	for index := range workerCount {
 		arguments := []string{
-			"run", tinyWorkload, "--profile", cluster.ProfilePath(), "--skip-faults", "--sibling-worker-count=1", "--probe-worker",
+			"run", workloadPath, "--profile", cluster.ProfilePath(), "--skip-faults", "--sibling-worker-count=1", "--probe-worker",
 			"--worker-count", strconv.Itoa(workerCount), "--worker-index", strconv.Itoa(index),
 		}
 		workers.Go(func() error {
@@ -108,8 +108,8 @@ func TestWorkersShareAnExternalCluster(t *testing.T) {
 	}
 	defer cluster.Close()
 	directory := t.TempDir()
-	runWorkers(t, cluster, directory, func(string) []string { return []string{"--save-population", directory} })
-	runWorkers(t, cluster, directory, func(path string) []string {
+	runWorkers(t, cluster, tinyWorkload, directory, func(string) []string { return []string{"--save-population", directory} })
+	runWorkers(t, cluster, tinyWorkload, directory, func(path string) []string {
 		return []string{"--load-population", directory, "--history", path + ".history", "--measurements", path + ".measurements"}
 	})
 	historyPaths, _ := filepath.Glob(filepath.Join(directory, "*.history"))

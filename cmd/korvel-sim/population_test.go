@@ -61,7 +61,7 @@ func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
 	}
 
 	directory := t.TempDir()
-	runWorkers(t, cluster, directory, func(path string) []string { return append([]string{"--history", path + ".history"}, flags...) })
+	runWorkers(t, cluster, tinyWorkload, directory, func(path string) []string { return append([]string{"--history", path + ".history"}, flags...) })
 	historyPaths, _ := filepath.Glob(filepath.Join(directory, "*.history"))
 	r := runForReport(t, append([]string{"check"}, historyPaths...)...)
 	checkServerRoles(t, r.Server, 4, 1)
