@@ -129,6 +129,8 @@ func selectEndorsement(offer *servicepb.OfferRequest, leaf *mls.LeafNode) *korve
 type Offer struct {
 	*servicepb.OfferRequest
 	ReceiptTime time.Time
+	// IsJob marks an offer of a revocation job.
+	IsJob bool
 	// ReportUnattended takes a group in which no other member commits the offer. It tells the siblings, or proposes the
 	// eviction in the log, and does not block.
 	ReportUnattended func(ID)

@@ -68,6 +68,7 @@ func (s *service) queueEviction(ctx context.Context, request *servicepb.EvictReq
 }
 
 func (s *service) queueOffer(offer *group.Offer, groupIDs [][]byte) error {
+	offer.IsJob = true
 	for _, groupID := range groupIDs {
 		id, err := group.ParseID(groupID)
 		if err != nil {

@@ -142,3 +142,29 @@ func TestOtherTheftDoesNotWaitForAJob(t *testing.T) {
 		f.requireMembership(f.members[0], korvelv1.Membership_EVICTED, 0)
 	})
 }
+
+func TestOneOtherRefreshOvertakesTheInvitationOfAJob(t *testing.T) {
+	runWithGroup(t, 5, func(f *fixture) {
+		f.gateway.connectMembers(f.members[3], f.members[4])
+		f.startJob(f.members[0])
+		time.Sleep(collectionTime)
+		f.requireInvitation(f.members[3])
+		start := time.Now()
+		f.sealMember(f.members[1], 1)
+		f.refreshMember(f.members[1], 1)
+		if time.Since(start) > 0 {
+			f.Fatalf("the first refresh waited for %v, expected no wait", time.Since(start))
+		}
+
+		invited, second := f.requireInvitation(f.members[3]), f.members[2]
+		f.sealMember(second, 1)
+		f.syncMembers(second)
+		second.IssueCredential(1)
+		blocked := f.startRequest(second, second.BuildCommit(nil))
+		f.requireSuccess(f.members[3], f.buildInvitedCommit(invited))
+		if response := <-blocked; response.GetCommit().GetConflict() == nil {
+			f.Fatalf("the second refresh got %.200v, expected a conflict", response)
+		}
+		f.requireMembership(f.members[0], korvelv1.Membership_EVICTED, 0)
+	})
+}

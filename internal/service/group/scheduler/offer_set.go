@@ -42,6 +42,9 @@ type OfferSet struct {
 	queueTime   time.Duration
 	soleUser    string
 	isExclusive bool
+	// isForJob means that it has only offers of jobs. wasJobOvertaken is set from a commit that has passed such an
+	// invitation until one that carries a job's offer, so that a stream of other revocations cannot starve a job.
+	isForJob, wasJobOvertaken bool
 	// invitedUsers have had an invitation in epoch, since the last StartInviter. invitationCount includes earlier ones.
 	invitedUsers    []string
 	invitationCount int
@@ -138,6 +141,7 @@ func (s *OfferSet) StartInvitation(epoch uint64, offers []*group.Offer, memberCo
 	}
 	s.deadline, s.soleUser = now.Add(baseInvitationTerm+invitationTermPerMember*time.Duration(memberCount)), ""
 	s.isExclusive = s.invitationCount < MaxInvitations
+	s.isForJob = !slices.ContainsFunc(offers, func(offer *group.Offer) bool { return !offer.IsJob })
 	if len(offers) == 1 {
 		s.soleUser = offers[0].User
 	}
@@ -173,12 +177,19 @@ func (s *OfferSet) GetRemainingTerm(epoch uint64, now time.Time) time.Duration {
 }
 
 // GetDelay returns for how long a commit of epoch without a Replacement must still wait. refreshedUser is its sender if
-// it is a refresh, which need not wait if it makes the invitation unnecessary or answers it.
+// it is a refresh, which need not wait if it makes the invitation unnecessary, answers it, or may overtake a job.
 func (s *OfferSet) GetDelay(epoch uint64, refreshedUser string, now time.Time) time.Duration {
 	if !s.isExclusive || refreshedUser != "" && refreshedUser == s.soleUser || slices.Contains(s.invitedUsers, refreshedUser) {
 		return 0
 	}
+	if refreshedUser != "" && s.isForJob && !s.wasJobOvertaken && !s.hasJobOffer(refreshedUser) {
+		return 0
+	}
 	return s.GetRemainingTerm(epoch, now)
+}
+
+func (s *OfferSet) hasJobOffer(user string) bool {
+	return s.offers[user] != nil && s.offers[user].IsJob
 }
 
 // IsIdle reports whether s holds no state that needs to be kept.
@@ -195,10 +206,12 @@ func (s *OfferSet) cancelInvitation() {
 
 // endEpoch forgets the offers that changes have made unnecessary.
 func (s *OfferSet) endEpoch(changes []*grouppb.MemberChange) {
+	s.wasJobOvertaken, s.isForJob = s.wasJobOvertaken || s.isForJob, false
 	for _, change := range changes {
 		hasNoLeaf := change.State != korvelv1.Membership_MEMBER
 		if offer := s.offers[change.User]; offer != nil && (change.RevocationCount >= offer.RevocationCount || hasNoLeaf) {
 			delete(s.offers, change.User)
+			s.wasJobOvertaken = s.wasJobOvertaken && !offer.IsJob
 		}
 	}
 	s.evictions = nil
