@@ -1,6 +1,3 @@
-// Package transport connects devices to the delivery service. A Client keeps one connection to some
-// node, fails over when that node stops serving, returns to it once it has recovered, and batches the
-// requests of all its sessions.
 package transport
 
 import (

@@ -358,7 +358,7 @@ func (w *workload) runDeviceAction(ctx context.Context, user, action string) {
 		i.Disconnect()
 	case action == "drop_responses" && i != nil:
 		i.linkGeneration.Add(1)
-		appendEntry(w.history, &c.connectTimes, w.history.getTime()+22*time.Second) // See docs/sdk.md#choice-of-node.
+		appendEntry(w.history, &c.connectTimes, w.history.getTime()+22*time.Second) // See package transport.
 	case action == "revoke" && hasSibling:
 		w.revokeDevice(c, rand.N(2) == 0)
 	case action == "evict" && hasSibling:

@@ -12,6 +12,19 @@ import (
 
 // A damaged row costs only what it held, and a loss of records is a gap (P7). Only store.ErrCorrupt means damage:
 // another failure may be temporary, and deletes nothing. See journal/bugs/damaged-row.md.
+//
+// Each kind of damaged row has this effect:
+//
+//   - A group's secrets or tree: the group resyncs. The records since its cursor are a gap.
+//   - A group's cursor: none, since the secrets have a copy. If they are damaged too, or 0.3.0 wrote them last, the
+//     group resyncs and the gap starts at sequence 1.
+//   - An event in the inbox: Receive returns an EventGap with a zero Group instead.
+//   - A derivation epoch: the device resyncs in the inner group, like a restored store.
+//   - A membership, a receipt or a verified eviction: it is read from the service again.
+//   - A remembered removal: this device cannot repeat it after a restore.
+//   - An idempotency key: SendWithKey with that key returns ErrStorage.
+//   - The account, which holds the device's key: none, since it has a copy. If that is damaged too, or 0.3.0 wrote the
+//     row last, Open returns ErrStorage. Link a new device and revoke this one.
 
 // loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
 func (d *Device) loadRows(source store.Store) error {

@@ -1,5 +1,17 @@
 // Package erasure deletes the store of a locked-out device when the service has signed a notice for it. The notice is
 // in the refusal of an authentication, so the package only authenticates. See journal/store-erasure.md.
+//
+// The notice is the issuer's signature of the user and the device key. These rules cover the attacks:
+//
+//   - A thief erases a sibling: the target must be revoked, and the request needs a sign-in for that device, after its
+//     revocation. The requester's own revocation cancels an unconfirmed request.
+//   - Whoever has the user's sign-in recovers the account, and erases the owner's devices: a device that stems from an
+//     unapproved recovery cannot erase earlier ones.
+//   - A gateway forges or redirects a notice: the device verifies it for its own key, with an active or upcoming issuer
+//     key under its pinned root key.
+//   - A gateway reuses an administrator's token: the token's nonce binds the erasure of one device. A gateway-only node
+//     serves no console, which would choose that nonce.
+//   - A gateway fakes the confirmation: the device key signs it.
 package erasure
 
 import (

@@ -3,6 +3,18 @@
 //
 // A commit is valid whatever its authenticated data says, as it is for other MLS implementations. The list of carried
 // changes only decides who is named as the author of each proposal. See journal/pending-changes.md.
+//
+// The author signs the group, the incarnation, a base epoch and the affected users or KeyPackages. These rules cover
+// the risks:
+//
+//   - The service forges a change: the committer verifies its signature and KeyPackages. Every member verifies the
+//     signature again.
+//   - The service replays or delays a change: the committer omits it if the membership of its author or of an affected
+//     user has changed since the base epoch, or if that is 256 epochs old.
+//   - Two members remove each other: one commit's changes have the effect of consecutive commits, so the second is
+//     omitted.
+//   - One author's change is refused: the commit is built again without it, and that author gets a commit lease and the
+//     error.
 package pendingchange
 
 import (
