@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -25,6 +26,8 @@ import (
 
 const (
 	maxConsoleRequestBytes = 16 << 10
+	// listReadTimeout is within the server's write timeout, which starts at the same time.
+	listReadTimeout = 50 * time.Second
 	// Trusted Types make the browser refuse any string that a script would parse as HTML.
 	contentSecurityPolicy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
@@ -155,6 +158,7 @@ func (c console) allowLargeBody(handle jsonHandler) http.Handler {
 			writeReply(w, nil, err)
 			return
 		}
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(listReadTimeout)) // Otherwise the server's timeout applies.
 		handle.serveWithLimit(w, r, korvelv1.MaxFrameBytes)
 	})
 }
