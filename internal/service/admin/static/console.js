@@ -94,7 +94,8 @@ async function fetchRevocation(user, summary) {
     cached = { ...status, expiryUnixMs: Date.now() + reviewLifetimeMs };
     cachedReviews.set(cacheKey, cached);
   }
-  return { ...status, membershipChangeCount: cached.membershipChangeCount, review: cached.review };
+  const { membershipChangeCount, review, ...progress } = status; // updateElement needs the keys in a constant order.
+  return { ...progress, membershipChangeCount: cached.membershipChangeCount, review: cached.review };
 }
 
 async function fetchAuditPage(user, beforeCursor) {
