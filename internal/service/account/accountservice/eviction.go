@@ -109,10 +109,7 @@ func (w *revocationWorker) repeatJobEvictions(ctx context.Context, state *accoun
 		}
 		for id, memberships := range partitionByGroupShard(w.router.Layout(), stale) {
 			seal, eviction := w.buildEviction(state, revocationCount, id, memberships)
-			batch := &servicepb.RevocationBatch{Evictions: []*servicepb.EvictRequest{eviction}}
-			if seal != nil {
-				batch.Seals = []*servicepb.SealRequest{seal}
-			}
+			batch := &servicepb.RevocationBatch{Seals: splitSeal(seal), Evictions: []*servicepb.EvictRequest{eviction}}
 			w.queuedEvictions.enqueueRequest(ctx, w.jobs, id, batch)
 		}
 		w.nextEvictionTime = time.Now().Add(servicepb.MaxOfferInterval)

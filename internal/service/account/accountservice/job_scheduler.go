@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// maxBatchCost bounds the work of one call, in units of one sealed group, which takes about 15 µs.
-	maxBatchCost = 4096
+	// maxBatchCost bounds the work of one call, in units of one sealed group, which takes up to 100 µs with cold rows.
+	// Another revocation waits for one such call of each account shard.
+	maxBatchCost = 512
 	// requestCost is added for each user.
-	requestCost     = 8
+	requestCost     = 2
 	maxJobReads     = 2
 	maxJobProposals = 256
 )

@@ -107,9 +107,24 @@ func TestJobSharesItsCallsAndDelaysNoOtherRevocation(t *testing.T) {
 			}
 		}
 		requireEqual(f, "the number of seals", sealCount, userCount)
-		if sealCallCount > 4 {
-			f.Errorf("%d calls had seals, expected at most 4", sealCallCount)
+		if maxCallCount := userCount*(requestCost+groupCount)/maxBatchCost + 2; sealCallCount > maxCallCount {
+			f.Errorf("%d calls had seals, expected at most %d", sealCallCount, maxCallCount)
 		}
+	})
+}
+
+func TestJobSplitsTheSealOfAUserWithManyGroups(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		id := f.startJob(jobCaller, f.enrolUsers(1, maxGroupsPerSeal+1)...)
+		advanceClock(time.Second)
+		var groupCounts []int
+		for _, batch := range f.batches.takeValues() {
+			for _, seal := range batch.Seals {
+				groupCounts = append(groupCounts, len(seal.GroupIds))
+			}
+		}
+		requireEqual(f, "the groups of each seal", fmt.Sprint(groupCounts), fmt.Sprint([]int{maxGroupsPerSeal, 1}))
+		requireEqual(f, "sealed_count", f.getJobProgress(jobCaller, id).SealedCount, 1)
 	})
 }
 

@@ -105,8 +105,14 @@ func (t revocationTask) notifyFormerGroups(ctx context.Context, revocationCount 
 // startSeal repeats request until the shard id confirms it, or ctx ends. confirmations must have room for id.
 func (t revocationTask) startSeal(ctx context.Context, id shard.ID, request *servicepb.SealRequest, confirmations chan<- shard.ID) {
 	if t.jobs != nil {
-		batch := &servicepb.RevocationBatch{Seals: []*servicepb.SealRequest{request}}
-		t.jobs.batches[id].addRequest(ctx, batch, func() { confirmations <- id })
+		parts := splitSeal(request)
+		for index, part := range parts {
+			t.jobs.batches[id].addRequest(ctx, &servicepb.RevocationBatch{Seals: []*servicepb.SealRequest{part}}, func() {
+				if index == len(parts)-1 { // The queue keeps their order.
+					confirmations <- id
+				}
+			})
+		}
 		return
 	}
 	go func() {
@@ -116,12 +122,19 @@ func (t revocationTask) startSeal(ctx context.Context, id shard.ID, request *ser
 	}()
 }
 
-func (s *service) sendSeal(ctx context.Context, id shard.ID, request *servicepb.SealRequest) error {
-	for groupIDs := range slices.Chunk(request.GroupIds, maxGroupsPerSeal) {
-		part := &servicepb.SealRequest{
+// splitSeal returns no parts for a nil request.
+func splitSeal(request *servicepb.SealRequest) (parts []*servicepb.SealRequest) {
+	for groupIDs := range slices.Chunk(request.GetGroupIds(), maxGroupsPerSeal) {
+		parts = append(parts, &servicepb.SealRequest{
 			User: request.User, RevocationCount: request.RevocationCount, DeviceKeys: request.DeviceKeys, GroupIds: groupIDs,
 			EscrowKey: request.EscrowKey,
-		}
+		})
+	}
+	return parts
+}
+
+func (s *service) sendSeal(ctx context.Context, id shard.ID, request *servicepb.SealRequest) error {
+	for _, part := range splitSeal(request) {
 		if _, err := servicepb.Seal.Call(ctx, s.router, id, part); err != nil {
 			return err
 		}
