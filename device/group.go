@@ -97,7 +97,7 @@ func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (P
 }
 
 // RemoveMembers removes users in one commit. If one of them is neither a member nor evicted, it returns
-// ErrNotMember and removes nobody.
+// ErrNotMember and removes nobody. Concurrent calls may share the commit.
 func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
 	return d.engine.RemoveMembers(ctx, id, users...)
 }

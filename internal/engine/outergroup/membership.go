@@ -63,6 +63,8 @@ func (g *Group) submitChange(ctx context.Context, change Change) (api.Position, 
 	}
 	if plan.CanPropose() {
 		return g.updateLeaf(ctx)
+	} else if len(plan.Add) == 0 && plan.IsEdit() {
+		return g.commitRemoval(ctx, plan)
 	}
 	if len(plan.Add) > 0 && !g.pool.session.Clock().IsSet() { // The commit checks the KeyPackages' lifetimes.
 		if err := g.pool.session.WaitUntilResumed(ctx); err != nil {

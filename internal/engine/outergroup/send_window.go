@@ -51,8 +51,9 @@ type sendWindow struct {
 	// startedSyncs numbers the syncs. completedSync is guarded by turn.
 	startedSyncs  atomic.Uint64
 	completedSync uint64
-	// callCount is guarded by the group's windowMutex.
+	// callCount and removals, the batch that further calls may join, are guarded by the group's windowMutex.
 	callCount int
+	removals  *removalBatch
 }
 
 func (g *Group) openSendWindow() *sendWindow {
