@@ -88,7 +88,7 @@ func (a *refreshAttempt) submitHandshake(ctx context.Context, generation account
 		return attemptResult{}, err
 	}
 	if a.IsHedge {
-		prepared.Request.GetCommit().Invited = true
+		prepared.Request.GetCommit().Invited, prepared.Request.GetCommit().Hedged = true, true
 	}
 	return g.submit(ctx, prepared)
 }

@@ -63,10 +63,11 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 	if l.method == MethodCommit && e.State == StateLost {
 		s.desynchronizationCount++
 	}
-	if l.isHedge {
+	if l.isHedge && e.Conflict.GetReservedMs() == 0 {
 		s.endHedge(l, e.Outcome)
 		return
 	}
+	l.isHedge = false
 	if l.targetCount = max(l.targetCount, s.ownCount); !l.isStale(l.targetCount) {
 		s.finishRefresh(l)
 		return

@@ -119,6 +119,9 @@ func ParseUpdate(id ID, user string, encoded []byte) (*Handshake, error) {
 // IsCommit reports whether h is a commit rather than a proposal.
 func (h *Handshake) IsCommit() bool { return h.request != nil }
 
+// IsHedged returns CommitRequest.hedged.
+func (h *Handshake) IsHedged() bool { return h.request.GetHedged() }
+
 // IsExternal reports whether h is an external commit.
 func (h *Handshake) IsExternal() bool {
 	return h.message.Public.Sender.Type == mls.SenderNewMemberCommit

@@ -21,7 +21,8 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	if err := c.catchUp(); err != nil {
 		return nil, err
 	}
-	if c.isInvited && c.member.State == korvelv1.Membership_MEMBER { // No other user may learn the current epoch.
+	isRepeated := c.handshake.IsHedged() && c.replacesStaleLeaf()
+	if c.isInvited && !isRepeated && c.member.State == korvelv1.Membership_MEMBER { // No other user may learn the current epoch.
 		return &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{Epoch: c.epoch}}, nil
 	}
 	if c.onlyEndsEpoch && c.hasRemovals && c.handshake.Epoch < c.epoch && c.member.State == korvelv1.Membership_MEMBER {

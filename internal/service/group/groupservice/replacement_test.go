@@ -108,6 +108,33 @@ func TestOnlyStaleUserNeedNotWaitForTheInvitedMember(t *testing.T) {
 	})
 }
 
+func TestLostHedgeGetsATurnOnlyIfItsLeafIsStillStale(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		owner, committer, other := f.members[0], f.members[1], f.members[2]
+		buildHedge := func() *korvelv1.CommitRequest {
+			request := owner.BuildCommit(nil)
+			request.Invited, request.Hedged = true, true
+			return request
+		}
+		f.sealMember(owner, 1)
+		owner.IssueCredential(1)
+		hedge := buildHedge()
+		f.requireSuccess(other, other.BuildCommit(nil))
+		if conflict := f.requireConflict(owner, hedge); conflict.ReservedMs == 0 || len(conflict.Records) != 1 {
+			f.Fatalf("the conflict is %v, expected a turn and the winning commit", conflict)
+		}
+
+		f.syncMembers(owner)
+		hedge = buildHedge()
+		f.gateway.connectMembers(committer)
+		f.offerReplacement(owner)
+		f.requireSuccess(committer, f.buildInvitedCommit(f.requireInvitation(committer)))
+		if conflict := f.requireConflict(owner, hedge); conflict.ReservedMs != 0 || len(conflict.Records) != 0 {
+			f.Fatalf("the conflict after the Replacement is %v, expected no turn and no records", conflict)
+		}
+	})
+}
+
 func TestReplacementIsAcceptedOnlyFromTheLeadersOffer(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		owner, committer := f.members[0], f.members[1]
