@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"fmt"
+
 	"github.com/klauspost/compress/snappy"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -21,4 +23,21 @@ func buildFrame(requests []*korvelv1.Request) *korvelv1.ClientFrame {
 	// The generated encoder has no failure case for proto3 messages.
 	encoded, _ := commits.MarshalVT()
 	return &korvelv1.ClientFrame{Requests: requests[:start], CompressedRequests: snappy.Encode(nil, encoded)}
+}
+
+// expandGroupUpdates moves the compressed updates of frame to the end of its GroupUpdates.
+func expandGroupUpdates(frame *korvelv1.ServerFrame) error {
+	if len(frame.CompressedGroupUpdates) == 0 {
+		return nil
+	}
+	var expanded korvelv1.ServerFrame
+	encoded, err := korvelv1.DecompressBlock(frame.CompressedGroupUpdates, korvelv1.MaxDecompressedBytes)
+	if err == nil {
+		err = expanded.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("decoding compressed_group_updates: %w", err)
+	}
+	frame.GroupUpdates, frame.CompressedGroupUpdates = append(frame.GroupUpdates, expanded.GroupUpdates...), nil
+	return nil
 }

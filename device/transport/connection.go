@@ -164,6 +164,9 @@ func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	if err == nil && frame.Fragment != nil {
 		err = c.joinFragment(frame)
 	}
+	if err == nil {
+		err = expandGroupUpdates(frame)
+	}
 	return frame, err
 }
 

@@ -330,6 +330,7 @@ func (c *connection) registerSession(s *clientSession, input *korvelv1.Authentic
 	s.subscriber = c.outbox.pushes.NewSubscriber(fanout.Identity{
 		Session: s, SessionID: s.id, User: s.User, DeviceKey: s.DeviceKey, NotificationsOnly: input.NotificationsOnly,
 		AcceptsAbridgedCommits: input.AcceptsAbridgedCommits, AcceptsReceipts: s.ClientVersion > korvelv1.ClientVersion3, Gate: s.gate,
+		AcceptsCompression: input.ClientVersion >= korvelv1.ClientVersion4,
 	})
 	g.sessions.AddSession(&s.Session)
 	c.sessions[s.id] = s

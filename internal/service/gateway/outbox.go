@@ -51,9 +51,9 @@ type outbox struct {
 	heartbeat     heartbeat
 	confirmations pushConfirmations
 	credits       [len(pushQueues)]pushCredit
-	// chargedCredit and needsMemory belong to the running drainPushes.
-	chargedCredit *pushCredit
-	needsMemory   bool
+	// These belong to the running drainPushes.
+	chargedCredit                    *pushCredit
+	needsMemory, hasRepetitivePushes bool
 	// share is that of the organization of the latest active session.
 	share atomic.Pointer[traffic.Share]
 

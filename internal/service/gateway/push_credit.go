@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/cluster/traffic"
@@ -19,14 +20,21 @@ type pushCredit struct {
 	flow traffic.Flow
 }
 
-var fieldAccountUpdates = wirefield.FindNumber(&korvelv1.ServerFrame{}, "account_updates")
+var (
+	fieldAccountUpdates         = wirefield.FindNumber(&korvelv1.ServerFrame{}, "account_updates")
+	fieldCompressedGroupUpdates = wirefield.FindNumber(&korvelv1.ServerFrame{}, "compressed_group_updates")
+)
 
 var pushQueues = [...]traffic.Queue{traffic.QueuePush, traffic.QueueCatchUp}
 
 // drainPushes appends the pushes of the next frame, and returns the credit that they did not use.
 func (o *outbox) drainPushes(now time.Duration) (needsRetry bool) {
-	o.needsMemory = false
+	o.needsMemory, o.hasRepetitivePushes = false, false
+	frameCount, start := len(o.fullFrames), len(o.frame)
 	needsRetry = o.pushes.Drain(now)
+	if o.hasRepetitivePushes && len(o.fullFrames) == frameCount {
+		o.compressPushes(start)
+	}
 	for index := range o.credits {
 		credit := &o.credits[index]
 		// The records of a read would otherwise wait for another turn on the link, and leave the cache meanwhile.
@@ -38,6 +46,24 @@ func (o *outbox) drainPushes(now time.Duration) (needsRetry bool) {
 	}
 	o.chargedCredit = nil
 	return needsRetry || o.needsMemory
+}
+
+// RequestCompression implements fanout.Connection.
+func (o *outbox) RequestCompression() { o.hasRepetitivePushes = true }
+
+// compressPushes replaces the group updates that are in the frame from the offset start on. It ends the frame, because
+// the client would handle later updates before them.
+func (o *outbox) compressPushes(start int) {
+	previousSize := len(o.frame)
+	if previousSize-start > korvelv1.MaxDecompressedBytes {
+		return
+	}
+	block := snappy.Encode(nil, o.frame[start:])
+	if start+len(block)+maxFieldHeaderBytes < previousSize {
+		o.frame = wirefield.AppendMessage(o.frame[:start], fieldCompressedGroupUpdates, block, nil)
+		o.addBytes(len(o.frame) - previousSize)
+		o.endFrameLocked()
+	}
 }
 
 // RequestCredit implements fanout.Connection.

@@ -182,8 +182,11 @@ type ServerFrame struct {
 	Fragment       *Fragment       `protobuf:"bytes,13,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	ProbeOffset    uint64          `protobuf:"varint,14,opt,name=probe_offset,json=probeOffset,proto3" json:"probe_offset,omitempty"`
 	UploadProgress *UploadProgress `protobuf:"bytes,15,opt,name=upload_progress,json=uploadProgress,proto3" json:"upload_progress,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The updates that follow group_updates: a ServerFrame of at most 128 KiB with only that field, as one Snappy block.
+	// Only a client_version of 4 gets it.
+	CompressedGroupUpdates []byte `protobuf:"bytes,16,opt,name=compressed_group_updates,json=compressedGroupUpdates,proto3" json:"compressed_group_updates,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -289,6 +292,13 @@ func (x *ServerFrame) GetProbeOffset() uint64 {
 func (x *ServerFrame) GetUploadProgress() *UploadProgress {
 	if x != nil {
 		return x.UploadProgress
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetCompressedGroupUpdates() []byte {
+	if x != nil {
+		return x.CompressedGroupUpdates
 	}
 	return nil
 }
@@ -2243,7 +2253,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\bFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xb9\x04\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xf3\x04\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
@@ -2255,7 +2265,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\rping_delay_ms\x18\b \x01(\rR\vpingDelayMs\x12/\n" +
 	"\bfragment\x18\r \x01(\v2\x13.korvel.v1.FragmentR\bfragment\x12!\n" +
 	"\fprobe_offset\x18\x0e \x01(\x04R\vprobeOffset\x12B\n" +
-	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\"*\n" +
+	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\x128\n" +
+	"\x18compressed_group_updates\x18\x10 \x01(\fR\x16compressedGroupUpdates\"*\n" +
 	"\tIsolation\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\"\x10\n" +

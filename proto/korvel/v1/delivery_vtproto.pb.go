@@ -123,6 +123,11 @@ func (m *ServerFrame) CloneVT() *ServerFrame {
 		copy(tmpContainer, rhs)
 		r.HomeAddresses = tmpContainer
 	}
+	if rhs := m.CompressedGroupUpdates; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CompressedGroupUpdates = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1238,6 +1243,15 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompressedGroupUpdates) > 0 {
+		i -= len(m.CompressedGroupUpdates)
+		copy(dAtA[i:], m.CompressedGroupUpdates)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedGroupUpdates)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.UploadProgress != nil {
 		size, err := m.UploadProgress.MarshalToSizedBufferVT(dAtA[:i])
@@ -3643,6 +3657,10 @@ func (m *ServerFrame) SizeVT() (n int) {
 		l = m.UploadProgress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.CompressedGroupUpdates)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5491,6 +5509,40 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.UploadProgress.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedGroupUpdates", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedGroupUpdates = append(m.CompressedGroupUpdates[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompressedGroupUpdates == nil {
+				m.CompressedGroupUpdates = []byte{}
 			}
 			iNdEx = postIndex
 		default:

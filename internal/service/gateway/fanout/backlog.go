@@ -271,6 +271,9 @@ func (q *Queue) appendMissedUpdate(b *groupBacklog, next *update, now time.Durat
 		default:
 			r.after = next.head
 			q.addRecipient(s, next)
+			if s.AcceptsCompression && slices.Contains(next.refreshedUsers, s.User) {
+				q.refreshCount++
+			}
 			if r.after >= r.callSequence {
 				r.releaseCall()
 			}

@@ -26,6 +26,9 @@ const (
 	maxAccountBytes = 4 << 20
 	// maxIdleCapacity bounds the live pushes for which a drained queue keeps memory, for each subscriber.
 	maxIdleCapacity = 4
+	// The commits that refresh one user's leaves repeat its Replacement, and a device reads one for each of its groups.
+	// A frame with minCompressedRefreshes of them is compressed. See journal/bulk-calls.md.
+	minCompressedRefreshes = 4
 )
 
 // Connection is the writing side of a client's connection.
@@ -38,6 +41,8 @@ type Connection interface {
 	RequestCredit(queue traffic.Queue, byteCount int) bool
 	// AppendPush copies a field of a ServerFrame, whose value is body followed by suffix. Only Drain calls it.
 	AppendPush(number protowire.Number, body, suffix []byte)
+	// RequestCompression says that the group updates of the running Drain are worth compressing.
+	RequestCompression()
 }
 
 // livePush is an update for one session. Those of one update are adjacent.
@@ -76,6 +81,7 @@ type Queue struct {
 	backlog *backlog
 	// These belong to the running Drain. sessionIDs are the recipients of a complete record.
 	drainedBytes   int
+	refreshCount   int
 	recipientCount int64
 	sessionIDs     []byte
 	abridgedPush   *abridgedPush
@@ -201,13 +207,16 @@ func (q *Queue) discardAccountUpdates(s *Subscriber) {
 func (q *Queue) Drain(now time.Duration) (needsRetry bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.drainedBytes, q.lastReceipt = 0, nil
+	q.drainedBytes, q.refreshCount, q.lastReceipt = 0, 0, nil
 	q.accountSubscribers = slices.DeleteFunc(q.accountSubscribers, func(s *Subscriber) bool { return q.drainAccountUpdates(s, now) })
 	q.deferExcessPushes(now)
 	q.drainLivePushes(now)
 	needsRetry = q.drainBacklog(now) || len(q.accountSubscribers) > 0
 	if len(q.live) == 0 && q.backlog == nil { // Fetches and notifications have replaced the unwritten pushes.
 		q.addQueuedCount(-q.unwrittenCount)
+	}
+	if q.refreshCount >= minCompressedRefreshes && q.subscriberCount.Load() == 1 {
+		q.connection.RequestCompression()
 	}
 	return needsRetry
 }

@@ -33,6 +33,8 @@ type Identity struct {
 	NotificationsOnly, AcceptsAbridgedCommits bool
 	// AcceptsReceipts is false for a client that would ignore log receipts.
 	AcceptsReceipts bool
+	// AcceptsCompression means that the client reads ServerFrame.compressed_group_updates.
+	AcceptsCompression bool
 	// Gate may be nil.
 	Gate *receipts.Gate
 }
