@@ -86,6 +86,9 @@ func (f *Follower) findUsableJoin(ctx context.Context, view groupstate.State) (*
 		return nil, fmt.Errorf("%w: it precedes the account's recovery", failure.ErrUnusableJoin)
 	}
 	minSequence := max(view.Sequence, view.UnusableJoin+1)
+	if membership.GetRevocationCount() <= a.GetRecoveryCount() { // A Replacement has overtaken the check above.
+		minSequence = max(minSequence, view.StaleJoin+1)
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		join, err := f.downloadJoin(ctx, view, minSequence)
 		if err != nil {

@@ -92,6 +92,9 @@ func (s *State) HandleEvent(event Event) Actions {
 	case SecretsDropped:
 		s.LossCount = min(s.LossCount+1, maxLossCount)
 	case MembershipChanged:
+		if event.Membership.RevocationCount > s.Membership.GetRevocationCount() {
+			s.StaleJoin = s.Membership.GetJoinSequence()
+		}
 		s.Membership, s.Head = event.Membership, max(s.Head, event.Membership.Sequence)
 	case HeadReported:
 		s.Head = max(s.Head, event.Sequence)

@@ -25,6 +25,8 @@ type State struct {
 	Head uint64
 	// UnusableJoin is the sequence of the latest join that the device could not follow.
 	UnusableJoin uint64
+	// StaleJoin is a sequence up to which every join had a lower revocation count than Membership has.
+	StaleJoin uint64
 	// TriedKeyTable is the sequence up to which the device can use no recovery entry. There may be one up to reportedKeyTable.
 	TriedKeyTable, reportedKeyTable uint64
 	// ResyncSequence and acceptedCount describe this device's accepted commits, applied or not.
