@@ -76,6 +76,9 @@ func (e *Escrow) ReadEvictedPeriod(ctx context.Context, joined *replica.JoinedSt
 		r := newExportedKeyReader(e)
 		r.history, r.contexts, r.isResumed = history, contexts, cursor > joined.EvictionSequence
 		r.mayLackProposals = r.isResumed
+		if previous := joined.PreviousEpoch; previous != nil {
+			r.getEpoch(previous.Epoch()).public, contexts[previous.Epoch()] = previous, string(previous.Context().Marshal())
+		}
 		return r.readWithDeposits(ctx, cursor, joined.Sequence)
 	}
 	err := readAfter(max(e.replica.GetView().Sequence, joined.EvictionSequence))

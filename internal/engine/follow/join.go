@@ -215,5 +215,7 @@ func (f *Follower) followSibling(ctx context.Context, join *korvelv1.GetJoinResp
 	if err != nil {
 		return nil, failure.MarkUnusable(err)
 	}
-	return &replica.JoinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
+	return &replica.JoinedState{
+		Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}, PreviousEpoch: public,
+	}, nil
 }

@@ -29,6 +29,8 @@ type JoinedState struct {
 	UnixMs int64
 	// EvictionSequence is not zero if the join ends an eviction.
 	EvictionSequence uint64
+	// PreviousEpoch, if not nil, is the state that the join's external commit has ended, and so authenticates.
+	PreviousEpoch *mls.PublicGroup
 	// UnconfirmedEpoch is as in GetJoinResponse.
 	UnconfirmedEpoch uint64
 	IsWelcome        bool
