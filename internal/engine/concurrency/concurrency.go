@@ -10,7 +10,7 @@ import (
 
 const (
 	MaxParallelCalls = 128
-	// MaxSmallCalls replaces MaxParallelCalls if the replies are about 1 KB, so that latency is the limit.
+	// MaxSmallCalls replaces MaxParallelCalls if the replies are about 1 KB, or if the caller also bounds their bytes.
 	MaxSmallCalls = 1024
 )
 

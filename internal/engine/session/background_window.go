@@ -18,6 +18,9 @@ const (
 	minBackgroundBytes, MaxBackgroundBytes = 256 << 10, 2 << 20
 	transferPeriod                         = time.Second
 	initialCallBytes                       = 32 << 10
+	// More than concurrency.MaxParallelCalls tasks run only if, by Little's law, a call then takes at most
+	// maxCallRoundTrips. That fills a fast link, and hardly lengthens the queue of a slow one. See journal/bulk-calls.md.
+	maxCallRoundTrips = 3
 	// meanCallCount is about the number of calls in the mean size.
 	meanCallCount = 8
 	// stallTimeout is how long a full window waits for a task to end before it tests the link.
@@ -28,29 +31,35 @@ const (
 // calls wait. A reply's size is unknown in advance, so each task counts as one call of the recent mean.
 type backgroundWindow struct {
 	// turn orders the waiting tasks.
-	turn    *semaphore.Weighted
-	changed concurrency.Signal
+	turn         *semaphore.Weighted
+	changed      concurrency.Signal
+	getRoundTrip func() time.Duration
 
 	mutex sync.Mutex
 	// Only the tasks that have started since resetCount last rose are in taskCount.
 	taskCount, resetCount      int
 	meanCallBytes, recentBytes float64
+	recentCallCount            float64
 	lastCallTime               time.Time
 }
 
-func newBackgroundWindow() *backgroundWindow {
-	return &backgroundWindow{turn: semaphore.NewWeighted(1), meanCallBytes: initialCallBytes}
+func newBackgroundWindow(getRoundTrip func() time.Duration) *backgroundWindow {
+	return &backgroundWindow{turn: semaphore.NewWeighted(1), getRoundTrip: getRoundTrip, meanCallBytes: initialCallBytes}
 }
 
-func (w *backgroundWindow) computeRecentBytes() float64 {
-	return w.recentBytes * math.Exp(-float64(time.Since(w.lastCallTime))/float64(transferPeriod))
+// computeDecay returns the present weight of recentBytes and recentCallCount.
+func (w *backgroundWindow) computeDecay() float64 {
+	return math.Exp(-float64(time.Since(w.lastCallTime)) / float64(transferPeriod))
 }
 
 func (w *backgroundWindow) hasSpace() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	size := min(max(w.computeRecentBytes(), minBackgroundBytes), MaxBackgroundBytes)
-	return float64(w.taskCount)*w.meanCallBytes < size && w.taskCount < concurrency.MaxParallelCalls
+	decay := w.computeDecay()
+	size := min(max(decay*w.recentBytes, minBackgroundBytes), MaxBackgroundBytes)
+	callsPerRoundTrip := decay * w.recentCallCount * float64(w.getRoundTrip()) / float64(transferPeriod)
+	maxTaskCount := min(max(int(maxCallRoundTrips*callsPerRoundTrip), concurrency.MaxParallelCalls), concurrency.MaxSmallCalls)
+	return float64(w.taskCount)*w.meanCallBytes < size && w.taskCount < maxTaskCount
 }
 
 // startTask waits for space and then for waitUntilReady. drainLink must return once the replies that are
@@ -119,7 +128,8 @@ func (w *backgroundWindow) recordCall(byteCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.meanCallBytes += (float64(byteCount) - w.meanCallBytes) / meanCallCount
-	w.recentBytes, w.lastCallTime = w.computeRecentBytes()+float64(byteCount), time.Now()
+	decay := w.computeDecay()
+	w.recentBytes, w.recentCallCount, w.lastCallTime = decay*w.recentBytes+float64(byteCount), decay*w.recentCallCount+1, time.Now()
 }
 
 type backgroundKey struct{}

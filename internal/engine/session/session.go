@@ -136,7 +136,7 @@ func (s *Session) Connect() {
 		return
 	}
 	s.handler.HandleConnect()
-	c := &Connection{client: s.config.Client, backgroundWindow: newBackgroundWindow()}
+	c := &Connection{client: s.config.Client, backgroundWindow: newBackgroundWindow(s.GetRoundTrip)}
 	reportResumption := func() { s.handler.HandleResumption(c) }
 	c.headsKnown, c.closeHeadsKnown = concurrency.NewLatch(reportResumption)
 	c.accountKnown, c.closeAccountKnown = concurrency.NewLatch(reportResumption)
