@@ -66,7 +66,7 @@ func (c *Client) FetchPages(
 	return func(yield func([]*korvelv1.Record, error) bool) {
 		for cursor := request.AfterSequence; cursor+1 < endSequence; {
 			page := request.CloneVT()
-			page.AfterSequence = cursor
+			page.AfterSequence, page.EndSequence = cursor, endSequence
 			page.MaxBytes = uint32(min((endSequence-cursor)*estimatedRecordBytes, ForegroundFetchBytes))
 			response, err := c.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: page}})
 			if err = cmp.Or(err, c.deps.Writer.WaitForCapacity(ctx)); err != nil {

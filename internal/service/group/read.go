@@ -89,6 +89,8 @@ func (v *View) FetchRecords(
 	}
 	if count := len(response.Records); request.OnlyIfComplete && count > 0 && response.Records[count-1].Sequence < response.HeadSequence {
 		response.Records = nil
+	} else if end := request.EndSequence; end != 0 {
+		response.Records = slices.DeleteFunc(response.Records, func(record *korvelv1.Record) bool { return record.Sequence >= end })
 	}
 	return response, nil
 }
