@@ -16,7 +16,7 @@ deactivate and approve recoveries throughout that organization. A test reused th
 | **The nonce names a key of the client, which signs each request** | Chosen. It needs nothing of the provider, and no state |
 
 The token itself says that it is bound, so a gateway cannot remove the requirement, and cannot use the token at a data node's client port either.
-The signature covers the request as the client has made it. The shard compares it with the forwarded one, and resolves the name of a deactivation again.
+The signature covers the request as the client has made it. The shard compares it with the forwarded one, and resolves its user and its device again.
 Reads need no signature, since a gateway can make them with its certificate.
 
 ## Wrong guesses
@@ -24,8 +24,11 @@ Reads need no signature, since a gateway can make them with its certificate.
 - I had dismissed a key because the gateway serves the console's script. That argues against a console on gateways, which now have none.
 - I first covered only the help desk's clients. An administrator who links an own device sends a fresh token with the administrator's claim through a gateway too. Its nonce is a bare digest,
   and the SDK of 0.3.0 cannot add a prefix. So a nonce of that form permits no action but the erasure that it binds. An API client whose library makes such nonces must choose another.
+- I assumed that a device key identifies the account. But the command reads that key from the gateway, which could list another user's device under the typed name. A test then revoked and erased that device.
+  The signature and the erasure's nonce now cover the typed user and device, also for each row of a job. That costs a lookup in the account's own shard, or for a name in all.
 
 ## What remains
 
+- A gateway can choose among one user's devices of the same name, and among the revoked ones for an undo or a review.
 - A token that is not bound, as from `korvel admin` of 0.3.0, is still a bearer token. Refusing it at gateways would not help: they have seen it by then, and can take it to a data node.
 - A gateway can repeat a signed request for as long as the sign-in counts. Only an approval is not idempotent: the repetition replaces a later approval for that user.

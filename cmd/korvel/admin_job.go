@@ -96,7 +96,10 @@ func mergeTargets(previous []*revocationTarget, list *listFile, devices []*korve
 	for index, device := range devices {
 		target := &revocationTarget{
 			user: list.Rows[index].User, selector: list.Rows[index].Value, line: list.Lines[index], err: convertRowError(device.Error),
-			listed: &korvelv1.DeviceReference{User: device.User, DeviceKey: device.DeviceKey},
+			listed: &korvelv1.DeviceReference{User: device.User, DeviceKey: device.DeviceKey, Selector: list.Rows[index].Value},
+		}
+		if target.user != device.User {
+			target.listed.Name = target.user
 		}
 		if previous != nil && previous[index].err == nil {
 			target = previous[index]

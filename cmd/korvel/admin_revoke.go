@@ -61,7 +61,7 @@ func (s *adminSession) revokeTarget(ctx context.Context, target *revocationTarge
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
+	status, err := s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, Selector: target.selector, DeviceKey: key})
 	if err != nil {
 		return nil, err
 	}

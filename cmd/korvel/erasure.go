@@ -59,7 +59,8 @@ func (s *adminSession) requestErasure(ctx context.Context, arguments []string) e
 		return newAdminError(adminExitInvalid, "device %s is not revoked; revoke it first", abbreviateDeviceKey(key))
 	}
 	request := &korvelv1.RequestErasureRequest{
-		User: arguments[0], DeviceKey: key, SignIn: &korvelv1.SignIn{RevocationCount: target.RevocationCount, Salt: []byte(rand.Text())},
+		User: arguments[0], Selector: arguments[1], DeviceKey: key,
+		SignIn: &korvelv1.SignIn{RevocationCount: target.RevocationCount, Salt: []byte(rand.Text())},
 	}
 	err = s.connection.replaceToken(ctx, "An erasure needs a sign-in of its own.", func(ctx context.Context) (string, error) {
 		return s.connection.signIn(ctx, request.ComputeAdministratorNonce())

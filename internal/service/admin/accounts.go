@@ -75,20 +75,43 @@ func checkResponse(response *korvelv1.Response, err error) error {
 }
 
 func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1.Request) (*korvelv1.Response, error) {
-	caller, err := s.authorizeCaller(ctx, user, request)
+	return s.callSelectedAccount(ctx, &korvelv1.DeviceReference{Name: user}, request)
+}
+
+// callSelectedAccount takes a target without a user ID, and checks its selector.
+func (s *Server) callSelectedAccount(
+	ctx context.Context, target *korvelv1.DeviceReference, request *korvelv1.Request,
+) (*korvelv1.Response, error) {
+	caller, err := s.authorizeCaller(ctx, target.Name, request)
 	if err != nil {
 		return nil, err
+	}
+	target.User = caller.User
+	err = accountservice.CheckSelections(ctx, s.config.Router, caller.Organization, []*korvelv1.DeviceReference{target})
+	if err != nil {
+		return nil, convertServiceError(err)
 	}
 	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(caller.User),
 		&servicepb.DeviceRequest{Caller: caller, Request: request, AdministratorProof: readProof(ctx)})
 	return response, checkResponse(response, err)
 }
 
+// selectingRequest names a device both as the administrator has typed it, and by its key.
+type selectingRequest interface {
+	GetUser() string
+	GetSelector() string
+	GetDeviceKey() []byte
+}
+
+func buildTarget(request selectingRequest) *korvelv1.DeviceReference {
+	return &korvelv1.DeviceReference{Name: request.GetUser(), Selector: request.GetSelector(), DeviceKey: request.GetDeviceKey()}
+}
+
 // RevokeDevice implements korvelgrpc.AdminServer.
 func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDeviceRequest) (*korvelv1.RevocationStatus, error) {
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	body := &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: request.DeviceKey}}
-	if _, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body}); err != nil {
+	if _, err := s.callSelectedAccount(ctx, buildTarget(request), &korvelv1.Request{Body: body}); err != nil {
 		return nil, err
 	}
 	return s.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: request.User, DeviceKey: request.DeviceKey})

@@ -134,21 +134,33 @@ func checkTokenBinding(identity *signin.Identity, proof *servicepb.Administrator
 	return nil
 }
 
-// checkDeactivatedUser repeats, for the account's shard, a gateway's resolution of the name in a signed deactivation.
-func checkDeactivatedUser(ctx context.Context, router shard.Router, identity *signin.Identity, input *servicepb.DeviceRequest) error {
-	signed, _ := readSignedRequest(identity.Nonce, input.AdministratorProof) // checkTokenBinding has accepted it.
-	deactivation, isSigned := signed.(*korvelv1.DeactivateAccountRequest)
+// checkSignedTarget repeats, for the account's shard, a gateway's resolution of the user and the device in a signed request.
+// It follows checkTokenBinding.
+func checkSignedTarget(ctx context.Context, router shard.Router, identity *signin.Identity, input *servicepb.DeviceRequest) error {
+	signed, _ := readSignedRequest(identity.Nonce, input.AdministratorProof)
+	if erasure := input.Request.GetRequestErasure(); erasure != nil {
+		signed = erasure
+	}
+	if request, isSelecting := signed.(selectingRequest); isSelecting && request.GetSelector() != "" {
+		target := buildTarget(request)
+		target.User = input.Caller.User
+		return accountservice.CheckSelections(ctx, router, identity.Organization, []*korvelv1.DeviceReference{target})
+	}
+	request, isSigned := signed.(interface{ GetUser() string })
 	if !isSigned {
 		return nil
 	}
-	user, err := accountservice.ResolveUser(ctx, router, identity.Organization, deactivation.User, false)
+	user, err := accountservice.ResolveUser(ctx, router, identity.Organization, request.GetUser(), false)
+	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND { // The account decides: a restore may have lost its organization.
+		user, err = request.GetUser(), nil
+	}
 	if err == nil && user != input.Caller.User {
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the signed deactivation is of user %q, not %q", user, input.Caller.User)
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the signed request is for user %q, not %q", user, input.Caller.User)
 	}
 	return err
 }
 
-// coversRequest reports whether Server turns signed into request. A device key or a fingerprint identifies the account.
+// coversRequest reports whether Server turns signed into request. checkSignedTarget compares the account.
 func coversRequest(signed proto.Message, request sizedRequest) bool {
 	body, _ := request.(*korvelv1.Request)
 	switch signed := signed.(type) {
@@ -167,7 +179,7 @@ func coversRequest(signed proto.Message, request sizedRequest) bool {
 		approval, _ := request.(*korvelv1.ApproveAccountRecoveryRequest)
 		return proto.Equal(signed, approval)
 	case *korvelv1.DeactivateAccountRequest:
-		deactivation, isDeactivation := request.(*korvelv1.DeactivateAccountRequest) // It is nil on the shard, which calls checkDeactivatedUser.
+		deactivation, isDeactivation := request.(*korvelv1.DeactivateAccountRequest) // It is nil on the shard.
 		return isDeactivation && (deactivation == nil || signed.User == deactivation.User)
 	}
 	return false

@@ -87,6 +87,7 @@ type signInExchange struct {
 	User    string `json:"user,omitempty"`
 	// Erasure, in a request, makes the token valid for the erasure of that device.
 	Erasure *struct {
+		User            string `json:"user"`
 		DeviceKey       []byte `json:"deviceKey"`
 		RevocationCount uint64 `json:"revocationCount,string"`
 		Salt            []byte `json:"salt"`
@@ -100,7 +101,9 @@ func (c console) beginSignIn(_ context.Context, body []byte) ([]byte, error) {
 	}
 	authorization := signin.NewAuthorization(request.URL, rand.Text())
 	if erasure := request.Erasure; erasure != nil {
-		authorization.Nonce = korvelv1.ComputeSignInNonce(korvelv1.SignIn_ERASE, erasure.DeviceKey, erasure.RevocationCount, erasure.Salt)
+		authorization.Nonce = (&korvelv1.RequestErasureRequest{
+			User: erasure.User, DeviceKey: erasure.DeviceKey, SignIn: &korvelv1.SignIn{RevocationCount: erasure.RevocationCount, Salt: erasure.Salt},
+		}).ComputeAdministratorNonce()
 	}
 	providerURL, err := c.server.config.SignIn.SelectByOrganization(request.Organization).BuildAuthorizationURL(authorization)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 // RequestErasure implements korvelgrpc.AdminServer.
 func (s *Server) RequestErasure(ctx context.Context, request *korvelv1.RequestErasureRequest) (*korvelv1.AccountSummary, error) {
 	body := &korvelv1.Request_RequestErasure{RequestErasure: request}
-	if _, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body}); err != nil {
+	if _, err := s.callSelectedAccount(ctx, buildTarget(request), &korvelv1.Request{Body: body}); err != nil {
 		return nil, err
 	}
 	return s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})

@@ -74,8 +74,8 @@ func (a Authenticator) AuthenticateForAccount(
 	identity, err := a.authenticate(ctx, input.AdministratorProof, checked)
 	if err != nil {
 		return nil, convertRefusal(err)
-	} else if request == nil {
-		err = checkDeactivatedUser(ctx, router, identity, input)
+	} else if needsRecentSignIn(checked) {
+		err = checkSignedTarget(ctx, router, identity, input)
 	}
 	return identity, err
 }

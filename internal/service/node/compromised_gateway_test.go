@@ -58,7 +58,7 @@ func TestCompromisedGateway(t *testing.T) {
 		for name, test := range map[string]func(compromisedGateway){
 			"is no administrator": testGatewayIsNoAdministrator, "gets no credential of an unsigned request": testGatewayGetsNoCredential,
 			"revokes no device in its name": testGatewayRevokesNoDevice, "reuses no token": testGatewayReusesNoToken,
-			"serves no console": testGatewayServesNoConsole,
+			"serves no console": testGatewayServesNoConsole, "exchanges no target": testGatewayExchangesNoTarget,
 		} {
 			t.Run(name, func(t *testing.T) { test(compromisedGateway{t, f, ctx, client.Router()}) })
 		}

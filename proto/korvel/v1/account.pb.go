@@ -37,7 +37,7 @@ const (
 	// on. The token serves any number of requests.
 	SignIn_REVIEW SignIn_Action = 7
 	// The nonce has the keys of the revoked and of the calling device, concatenated, and a count from that revocation
-	// on. An administrator has no key.
+	// on. An administrator's is RequestErasureRequest.ComputeAdministratorNonce.
 	SignIn_ERASE SignIn_Action = 40
 )
 
@@ -824,8 +824,9 @@ type RequestErasureRequest struct {
 	// An administrator omits id_token. The nonce is then that of the call's token.
 	SignIn    *SignIn `protobuf:"bytes,1,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	DeviceKey []byte  `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	// Only for an administrator.
+	// Only for an administrator, whose nonce binds both. selector is as in DeviceReference.
 	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Selector      string `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +878,13 @@ func (x *RequestErasureRequest) GetDeviceKey() []byte {
 func (x *RequestErasureRequest) GetUser() string {
 	if x != nil {
 		return x.User
+	}
+	return ""
+}
+
+func (x *RequestErasureRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
 	}
 	return ""
 }
@@ -3327,12 +3335,13 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\r\n" +
 	"\tCONFIRMED\x10\x02\x12\r\n" +
-	"\tCANCELLED\x10\x03\"v\n" +
+	"\tCANCELLED\x10\x03\"\x92\x01\n" +
 	"\x15RequestErasureRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\"\xa3\x03\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x1a\n" +
+	"\bselector\x18\x04 \x01(\tR\bselector\"\xa3\x03\n" +
 	"\rAccountRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.korvel.v1.AccountRecord.KindR\x04kind\x12\x1d\n" +

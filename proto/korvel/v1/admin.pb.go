@@ -527,9 +527,11 @@ func (x *ApproveAccountRecoveryRequest) GetRecoveryCode() string {
 }
 
 type RevokeDeviceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	DeviceKey     []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	User      string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// As in DeviceReference.
+	Selector      string `protobuf:"bytes,3,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *RevokeDeviceRequest) GetDeviceKey() []byte {
 		return x.DeviceKey
 	}
 	return nil
+}
+
+func (x *RevokeDeviceRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
 }
 
 type GetDeviceRevocationRequest struct {
@@ -1394,11 +1403,12 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x19recovery_hold_end_unix_ms\x18P \x01(\x03R\x15recoveryHoldEndUnixMs\"X\n" +
 	"\x1dApproveAccountRecoveryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
-	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"H\n" +
+	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"d\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"device_key\x18\x02 \x01(\fR\tdeviceKey\"\x97\x01\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1a\n" +
+	"\bselector\x18\x03 \x01(\tR\bselector\"\x97\x01\n" +
 	"\x1aGetDeviceRevocationRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

@@ -24,7 +24,8 @@ func BuildErasureConfirmation(user string) []byte {
 
 // ComputeAdministratorNonce returns the nonce of the token with which an administrator may send r.
 func (r *RequestErasureRequest) ComputeAdministratorNonce() string {
-	return ComputeSignInNonce(SignIn_ERASE, r.DeviceKey, r.SignIn.GetRevocationCount(), r.SignIn.GetSalt())
+	target := appendFields(nil, r.DeviceKey, []byte(r.User), []byte(r.Selector))
+	return ComputeSignInNonce(SignIn_ERASE, target, r.SignIn.GetRevocationCount(), r.SignIn.GetSalt())
 }
 
 // ComputeSignInNonce returns the OIDC nonce that binds a token to action on the device deviceKey,

@@ -249,8 +249,13 @@ func (x *ResolvedDevice) GetNeedsRecovery() bool {
 type DeviceReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The exact user ID.
-	User          string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	DeviceKey     []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	User      string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// Optional: the name or ID prefix by which the administrator has chosen the device. The request is refused unless it
+	// means device_key, so that no gateway's reply can exchange the device.
+	Selector string `protobuf:"bytes,3,opt,name=selector,proto3" json:"selector,omitempty"`
+	// With selector: the name by which the administrator has chosen the user, unless that is the ID.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +302,20 @@ func (x *DeviceReference) GetDeviceKey() []byte {
 		return x.DeviceKey
 	}
 	return nil
+}
+
+func (x *DeviceReference) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
+}
+
+func (x *DeviceReference) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type StartRevocationJobRequest struct {
@@ -1092,11 +1111,13 @@ const file_proto_korvel_v1_revocation_job_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x03 \x01(\fR\tdeviceKey\x12%\n" +
-	"\x0eneeds_recovery\x18\x04 \x01(\bR\rneedsRecovery\"D\n" +
+	"\x0eneeds_recovery\x18\x04 \x01(\bR\rneedsRecovery\"t\n" +
 	"\x0fDeviceReference\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"device_key\x18\x02 \x01(\fR\tdeviceKey\"\x7f\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1a\n" +
+	"\bselector\x18\x03 \x01(\tR\bselector\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\x7f\n" +
 	"\x19StartRevocationJobRequest\x124\n" +
 	"\adevices\x18\x01 \x03(\v2\x1a.korvel.v1.DeviceReferenceR\adevices\x12,\n" +
 	"\x12rejected_row_count\x18\x02 \x01(\rR\x10rejectedRowCount\"\x9b\x02\n" +

@@ -89,6 +89,10 @@ func (s *service) startJob(
 	if err != nil {
 		return nil, err
 	}
+	err = CheckSelections(ctx, s.router, caller.Organization, request.Devices)
+	if err != nil {
+		return nil, err
+	}
 	caller.JobId = save.Job.Id
 	result, err := s.proposeCommand(ctx, &accountpb.Command{Caller: caller, Body: &accountpb.Command_SaveJob{SaveJob: save}})
 	if err != nil {

@@ -28,6 +28,11 @@ func hasIDPrefix(device *korvelv1.Device, selector string) bool {
 	return len(selector) >= minIDPrefixLength && strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
 }
 
+// MatchesSelector reports whether selector is the name of device or a prefix of its ID.
+func MatchesSelector(device *korvelv1.Device, selector string) bool {
+	return hasIDPrefix(device, selector) || strings.EqualFold(norm.NFC.String(device.Name), norm.NFC.String(selector))
+}
+
 func formatCreationTime(device *korvelv1.Device) string {
 	return time.UnixMilli(device.CreatedUnixMs).UTC().Format(time.RFC3339)
 }
@@ -42,7 +47,7 @@ func SelectDevice(devices []*korvelv1.Device, selector string, isPreferred func(
 		if hasPrefix && len(selector) == hex.EncodedLen(len(device.Key)) {
 			return device.Key, nil
 		}
-		if hasPrefix || strings.EqualFold(norm.NFC.String(device.Name), norm.NFC.String(selector)) {
+		if MatchesSelector(device, selector) {
 			matches, hasIDMatch = append(matches, device), hasIDMatch || hasPrefix
 		}
 	}
