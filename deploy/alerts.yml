@@ -46,7 +46,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has replicas that know no leader."
-          runbook: "Run korvel membership status, which names the nodes that each shard waits for. Start them or repair their network. Recover unsafely only if their disks are lost for good."
+          runbook: "Run korvel membership status, which names the nodes that each shard waits for. Start them or repair their network. Run korvel recover only if their disks are lost for good."
       - alert: KorvelZoneRedundancyLost
         expr: max(korvel_shards_without_zone_redundancy) > 0
         for: 5m

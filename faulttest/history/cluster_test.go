@@ -216,7 +216,7 @@ func (c *cluster) createBackup() (directory string, err error) {
 	return directory, c.runOperator("backup", "create", directory)
 }
 
-// restoreBackup follows docs/operations.md#backup-and-restore.
+// restoreBackup follows docs/restore.md#from-a-backup-directory.
 func (c *cluster) restoreBackup(directory string) error {
 	loadBackup := func(n *node) error {
 		return c.runCommand("recover", "--backup", directory, "--config", n.getPath("operator.toml"), "--data-directory", n.getPath("data"))

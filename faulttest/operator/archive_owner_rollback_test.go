@@ -35,7 +35,7 @@ func TestFaultArchiveFromBeforeARecoveryFencesTheCluster(t *testing.T) {
 		if output, _ := c.runOperator("membership", "status"); strings.Contains(output, "belongs to another cluster") {
 			t.Errorf("the only cluster counts as replaced:\n%s", output)
 			s.colleague.closeDevice()
-			c.startOnNewMachines("emptied") // docs/archive.md says to empty such nodes.
+			c.startOnNewMachines("emptied") // docs/runbooks.md says to empty such nodes.
 			t.Log(c.recoverShards())
 		}
 		if _, err := s.laptop.openDevice().ListDevices(s.laptop.createContext()); err == nil {

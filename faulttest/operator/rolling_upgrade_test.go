@@ -91,7 +91,7 @@ func (u rollingUpgrade) startProgram(binary string, id int) {
 	withBinary.startNodes(id)
 }
 
-// replacePrograms follows "Restart and upgrade" in docs/deployment.md.
+// replacePrograms follows "Restart and upgrade" in docs/operations.md.
 func (u rollingUpgrade) replacePrograms(binary string, signal syscall.Signal, ids ...int) {
 	for _, id := range ids {
 		u.signalNodes(signal, id)

@@ -68,7 +68,7 @@ func TestOpenStoreFromTwoProcesses(t *testing.T) {
 	})
 }
 
-// backUpData and restoreData follow "Backup and restore" in docs/operations.md.
+// backUpData and restoreData follow docs/backup.md and docs/restore.md.
 func (c *cluster) backUpData() {
 	_, err := c.runOperator("backup", "create", c.buildPath("backup"))
 	harness.RequireSuccess(c.t, "korvel backup create", err)

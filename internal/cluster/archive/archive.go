@@ -1,15 +1,3 @@
-// Package archive keeps each shard's history outside the cluster, so that the nodes' disks can be judged by evidence
-// that they do not hold (I8, P9).
-//
-// A shard has one [Chain] of numbered, immutable chunks. A writer creates the successor of the head that it has read,
-// and only if that number is absent, so the chain never forks. There are three kinds of writer:
-//
-//   - A leader appends new ledger entries and the last committed Raft entry, through a [Writer].
-//   - A replica whose peers cannot verify its disk appends a start chunk. That has a term above all earlier ones and
-//     the verification epochs, so it deposes every leader and supersedes the former copies of that replica.
-//   - A recovery appends a start chunk that also names a new owner. Any other cluster or quorum then stops serving.
-//
-// Package rafthost enforces the rules. Package model checks them, and journal/archive-chunks.md explains them.
 package archive
 
 import (
