@@ -137,3 +137,27 @@ In the failed runs the machine was full, with 29 cores in the generators and 1.2
 garbage collection. We infer that thousands of clients in one process delay each other's handshakes beyond the SDK's timeout, and then repeat them, without end.
 A real device has its own processor, but an application with thousands of clients in a process would have this fault. It was not traced or fixed.
 The failed runs were cut off, so their deliveries were not verified. The [peak run](peak.md#the-run) has the only usable time for moving a zone's devices.
+
+## A shorter push delay
+
+The goal became a median delivery of 40 ms under load. At 1,200 messages/s, the builds of a column ran side by side on a machine with a load average of 50 to 250. Every delivery was verified.
+A fifth column was discarded: the host stalled, and Korvel's medians were 0.4 to 1.1 s.
+
+| Server cores; delivery p50, ms | Seed 401 | 411 | 412 | 423 |
+|---|---|---|---|---|
+| 150 ms | 1.28; 143 | 1.24; 135 | 1.23; 152 | |
+| 20 ms. **Kept** | | 1.26; 29 | 1.28; 36 | 1.29; 29 |
+| 20 ms spent between two reads of a stream, with the write 5 ms after the read | 1.48; 27 | 1.37; 28 | 1.36; 32 | 1.43; 24 |
+| NATS | 1.56; 45 | 1.13; 557 | 1.48; 62 | |
+
+I expected the third row to win, because it halves the reads, of which there is one for each gateway and shard. It lost 6 to 11%, probably because a wait that starts at a connection's first push
+collects twice as many further pushes as a fixed grid. With 27 gateways it made no difference, since none was busy enough to batch. A cluster of the peak's size was not run.
+
+**The goals against NATS are missed.** A profile has no large part left: device writes 20%, peer connections 19%, the log and its marks 12%, apply 8%, streams 8%, the scheduler 8%.
+
+| Not built | Why |
+|---|---|
+| A period of 12 ms at more loads | It is the only measured way to 2.5, and adds 11 ms to each acknowledgement. The peak's 27 ms and this delay already use up the 40 |
+| A timer slack for Go's monitor thread, 11% of a data node | A process must guess that thread's ID, and needs `CAP_SYS_NICE` to set it |
+| An index from topics to streams | The scan takes 10 µs an event with 21 streams, or about 0.5 of the peak's 53 cores (calculated). After a failover the new leader would insert every gateway's topics under the lock of its applier |
+| Additions only for a user's homes | They are about 1% of the peak's events. Each group shard would need every gateway's users, so loading one user would take a call to each shard |

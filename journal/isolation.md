@@ -95,4 +95,5 @@ The limit on handshakes admits the last device after 14.7 s, and each of its 16 
 | One probe of the link at a time; a larger burst of handshakes | No gain with the others | No |
 
 The kept changes give 20.3 to 21.8 s in eight runs, so **the test still fails**. Untried: returning the user's groups with the device's state, which saves one call of three.
-A lost zone is normal after 9 to 11 s as before, of which the limit on handshakes needs 5.5 and the detection 2.5. In half of the runs one second exceeds 1 s again, 4 s after the zone's return.
+A lost zone is normal after 9 to 11 s as before, of which the limit on handshakes needs 5.5 and the detection 2.5. In four of eleven runs the p99 exceeds 1 s again, 4 s after the zone's return.
+The first devices then move back while the returned nodes still catch up. No fix was tried.

@@ -77,3 +77,9 @@ With 5,000 members, a blank tree and 7,767 connections, repairs and refreshes se
 were not reproduced. They equal seven or eight such commits, or repetitions of them.
 
 [Abridged commits](abridged-commits.md#a-thief-who-omits-the-signature) has the fix.
+
+With that fix `repair-storm.toml` still sends 1.5 to 1.6 times its control. The stolen devices make about 1,200 commits, of which only 35 are large enough to need the abridged form.
+Requiring it of all would cost the leader a verification for each, and gave 1.37 above. Repairs and larger refreshes add 8%.
+
+In `large-group.toml` the thief makes a second malformed commit at the report, 3 s after its first. The slowest send of one run waited for 5,918 devices in one process to apply both repairs.
+In another, the leader held the repair's commit for 3.9 s although no other commit arrived. That did not recur with a log of the scheduler, or in virtual time.

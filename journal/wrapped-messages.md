@@ -54,3 +54,9 @@ Round trips of 1 s, one run of seed 1 each.
 | The same with a population built through the API, whose offline siblings have reported no leaf | Not run; 0 | 6.4 and 10.3 s |
 
 Holds raise the median revocation in a continuous stream by about one round trip of the senders. Without the exclusion of stale leaves, the checker found 248 violations of P8 in `shared_thefts`.
+
+## Members who cannot read a wrapped message
+
+`TestFaultRevocationsBlockSendsThatCannotBeWrapped` has a member with the SDK of 0.3.0, and a revocation in each half of a round trip. That member reads only plain MLS, so a message needs an epoch
+without every device that is sealed when it arrives. Its sender cannot know the last seal. Each way out gives up something: a later seal lets the reported thief read, a wrap gives that member a gap (P7),
+and a later copy for it would depend on the sender's return. The sender waits instead.

@@ -34,7 +34,7 @@ var (
 	devicesPerConnection = flag.Int("devices-per-connection", 1, "devices that share a connection in BenchmarkDelivery")
 	gatewayCount         = flag.Int("gateways", 16, "gateways that share each group's online devices")
 	deliveryRate         = flag.Float64("rate", 2.8, "deliveries per second and device")
-	benchmarkDelay       = flag.Duration("push-delay", 150*time.Millisecond, "Config.MaxPushDelay")
+	benchmarkDelay       = flag.Duration("push-delay", 20*time.Millisecond, "Config.MaxPushDelay")
 	benchmarkGroupCount  = flag.Int("groups", groupsPerDevice, "groups of each device")
 	isIndexCold          = flag.Bool("cold", false, "connect to a gateway that is no user's home")
 	deliveryProfile      = flag.String("delivery-profile", "", "prefix of the files for the profiles of the phases")

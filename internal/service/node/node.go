@@ -39,7 +39,7 @@ import (
 
 const (
 	drainTimeout        = 3 * time.Second
-	defaultMaxPushDelay = 150 * time.Millisecond
+	defaultMaxPushDelay = 20 * time.Millisecond
 )
 
 // node is a running delivery node.

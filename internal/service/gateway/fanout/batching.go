@@ -11,9 +11,10 @@ const (
 	FlushInterval = 10 * time.Millisecond
 	// promptDelay lets the recipients of a message share a goroutine, without waiting for a tick.
 	promptDelay = time.Nanosecond
-	// saturatingPushRate is the number of pushes per second and core at which a busy connection gets the
-	// maximum delay. Writing each at once would cost about a tenth of a core.
+	// saturatingPushRate is the number of pushes per second and core at which a busy connection gets saturatedDelay,
+	// if Config.MaxPushDelay permits that. Writing each at once would cost about a tenth of a core.
 	saturatingPushRate = 3000
+	saturatedDelay     = 150 * time.Millisecond
 	// A connection is busy while the mean interval of its last intervalSampleCount pushes is below
 	// busyPushInterval. Delaying a slower one would seldom save a write.
 	busyPushInterval    = 700 * time.Millisecond
@@ -46,7 +47,8 @@ func (p *batchPolicy) adjustDelay() {
 	const smoothingFactor = 0.2
 	load := min(1, float64(p.pushCount.Swap(0))/maintenanceInterval.Seconds()/float64(p.coreCount)/saturatingPushRate)
 	p.load = max(load, p.load+(load-p.load)*smoothingFactor)
-	p.delay.Store(int64(time.Duration(p.load * p.load * float64(p.maxDelay)).Truncate(FlushInterval)))
+	delay := time.Duration(p.load * p.load * float64(max(p.maxDelay, saturatedDelay)))
+	p.delay.Store(int64(min(delay, p.maxDelay).Truncate(FlushInterval)))
 }
 
 // pushRate is the recent rate of one connection's pushes.

@@ -23,3 +23,15 @@ func TestOnlyConnectionsAboveOneRecordASecondAreBatched(t *testing.T) {
 		}
 	}
 }
+
+func TestShortMaximumDelayIsReachedAtAModerateLoad(t *testing.T) {
+	const maxDelay = 2 * FlushInterval
+	for pushRate, expected := range map[float64]time.Duration{500: 0, 900: FlushInterval, 1200: maxDelay, 10_000: maxDelay} {
+		policy := &batchPolicy{maxDelay: maxDelay, coreCount: 1}
+		policy.pushCount.Store(int64(pushRate * maintenanceInterval.Seconds()))
+		policy.adjustDelay()
+		if delay := time.Duration(policy.delay.Load()); delay != expected {
+			t.Errorf("at %v pushes a second the delay is %v, expected %v", pushRate, delay, expected)
+		}
+	}
+}
