@@ -15,8 +15,8 @@ import (
 // A commit carries a Replacement as a Remove and an Add of the same user. It is a join, for a device that cannot replay
 // the log, but needs no PrepareJoin: the user's account already lists the leaf. See journal/replacement.md.
 
-// maxInvitedReplacements keeps an invitation, and the commit that answers it, well within one frame.
-const maxInvitedReplacements = 1024
+// MaxInvitedReplacements keeps an invitation, and the commit that answers it, well within one frame.
+const MaxInvitedReplacements = 1024
 
 // ListReplacements returns the KeyPackages of h's Adds that are marked as a Replacement.
 func (h *Handshake) ListReplacements() (keyPackages []*mls.KeyPackage) {
@@ -96,7 +96,7 @@ func (v *View) ListUsableOffers(id ID, offers []*Offer) (usable []*Offer) {
 // BuildInvitation returns the invitation to commit a prefix of offers in epoch, and the proposals of its evictions.
 func (a *Admitter) BuildInvitation(epoch *Epoch, offers []*Offer) (_ *korvelv1.CommitInvitation, evictions HeldProposals, _ error) {
 	invitation := &korvelv1.CommitInvitation{Epoch: epoch.Public.Epoch()}
-	for _, offer := range offers[:min(len(offers), maxInvitedReplacements)] {
+	for _, offer := range offers[:min(len(offers), MaxInvitedReplacements)] {
 		if offer.IsEviction() {
 			eviction, err := a.buildEviction(epoch, offer)
 			if err != nil {

@@ -59,9 +59,19 @@ func (c *call) runInviter(coordinator *coordinator) {
 	}
 }
 
+// maxUnattendedJobOffers bounds the commits that compete for one epoch after a report. The accounts repeat the other
+// offers, which starts another invitation.
+const maxUnattendedJobOffers = 8
+
 func (c *call) reportUnattended(offers []*group.Offer) {
+	jobOfferCount := 0
 	for _, offer := range offers {
-		offer.ReportUnattended(c.id)
+		if offer.IsJob {
+			jobOfferCount++
+		}
+		if !offer.IsJob || jobOfferCount <= maxUnattendedJobOffers {
+			offer.ReportUnattended(c.id)
+		}
 	}
 }
 

@@ -168,3 +168,20 @@ func TestOneOtherRefreshOvertakesTheInvitationOfAJob(t *testing.T) {
 		f.requireMembership(f.members[0], korvelv1.Membership_EVICTED, 0)
 	})
 }
+
+func TestUnansweredInvitationOfAJobIsReportedToFewSiblings(t *testing.T) {
+	runWithGroup(t, maxUnattendedJobOffers+4, func(f *fixture) {
+		owners := f.members[2:]
+		for _, owner := range owners {
+			f.sealMember(owner, 1)
+			f.submitJobOffer(owner)
+		}
+		time.Sleep(collectionTime)
+		synctest.Wait()
+		f.accounts.mutex.Lock()
+		defer f.accounts.mutex.Unlock()
+		if count := len(f.accounts.unattendedCounts); count != maxUnattendedJobOffers {
+			f.Fatalf("%d of %d users were told, expected %d", count, len(owners), maxUnattendedJobOffers)
+		}
+	})
+}

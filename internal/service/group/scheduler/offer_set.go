@@ -22,6 +22,8 @@ const (
 	// An invited member has baseInvitationTerm, plus the time to compute and upload one path ciphertext for each member.
 	baseInvitationTerm      = 300 * time.Millisecond
 	invitationTermPerMember = 150 * time.Microsecond
+	// Each offer after the first adds the time to verify it, and to transfer its 3 KB at 20 Mbit/s.
+	invitationTermPerOffer = 1500 * time.Microsecond
 )
 
 // OfferSet holds the Replacements for one group, and the invitation to commit them. During that invitation's term, other
@@ -139,7 +141,9 @@ func (s *OfferSet) StartInvitation(epoch uint64, offers []*group.Offer, memberCo
 	if s.epoch != epoch {
 		s.epoch, s.invitedUsers, s.invitationCount = epoch, nil, 0
 	}
-	s.deadline, s.soleUser = now.Add(baseInvitationTerm+invitationTermPerMember*time.Duration(memberCount)), ""
+	term := baseInvitationTerm + invitationTermPerMember*time.Duration(memberCount) +
+		invitationTermPerOffer*time.Duration(max(0, min(len(offers), group.MaxInvitedReplacements)-1))
+	s.deadline, s.soleUser = now.Add(term), ""
 	s.isExclusive = s.invitationCount < MaxInvitations
 	s.isForJob = !slices.ContainsFunc(offers, func(offer *group.Offer) bool { return !offer.IsJob })
 	if len(offers) == 1 {
