@@ -41,6 +41,7 @@ type receivedPushes struct {
 	sequences          []uint64
 	head               uint64
 	accountUpdateCount int
+	invitationCount    int
 	endCode            korvelv1.Error_Code
 }
 
@@ -125,6 +126,9 @@ func (c *testClient) recordFrame(frame *korvelv1.ServerFrame) {
 	for _, update := range frame.GroupUpdates {
 		updateSessions(update.SessionIds, func(pushes *receivedPushes) {
 			pushes.head = max(pushes.head, update.HeadSequence)
+			if update.CommitInvitation != nil {
+				pushes.invitationCount++
+			}
 			for _, record := range update.Records {
 				pushes.sequences = append(pushes.sequences, record.Sequence)
 			}

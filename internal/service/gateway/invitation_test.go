@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,6 +49,37 @@ func TestQueueTimeExtendsTheWaitForASlowGateway(t *testing.T) {
 				t.Errorf("with a queueTime of %v, %q was invited, expected %q", queueTime, invited, expected)
 			}
 			time.Sleep(time.Second) // An overdue reply blocks further pushes.
+		}
+	})
+}
+
+func TestInvitationWithManyReplacementsIsDelivered(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s := connectClient(t, g).openSession("kofi", testGroup)
+		s.sendRequest(buildResume([]groupID{testGroup}, false))
+		synctest.Wait()
+		replacements := slices.Repeat([]*korvelv1.Replacement{{KeyPackage: make([]byte, 900)}}, 1024)
+		update := &korvelv1.GroupUpdate{GroupId: testGroup[:], CommitInvitation: &korvelv1.CommitInvitation{Replacements: replacements}}
+		b.publisher.PushToOneMember(t.Context(), testGroupShard, &servicepb.MemberPushRequest{Update: update}, 0)
+		waitUntil(t, "the invitation arrives", func() bool { return s.getPushes().invitationCount == 1 })
+	})
+}
+
+func TestGroupIsOfflineWithoutASessionOfAMember(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		isOffline := func() bool {
+			return len(b.publisher.SelectOfflineGroups(t.Context(), testGroupShard, [][]byte{testGroup[:]})) == 1
+		}
+		client := connectClient(t, g)
+		client.openSession("kofi", testGroup)
+		if synctest.Wait(); isOffline() {
+			t.Fatal("the group is offline while a member has a session")
+		}
+		client.disconnect()
+		if synctest.Wait(); !isOffline() {
+			t.Fatal("the group is online after its only member has disconnected")
 		}
 	})
 }

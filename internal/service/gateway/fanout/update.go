@@ -54,8 +54,11 @@ func (u *update) estimateMemoryBytes() int {
 }
 
 // isLiveFor is false if u lacks the form that s needs, or if that is too large for anything but spare bandwidth.
+// An invitation is live at any size, because the backlog holds only ranges of the log.
 func (u *update) isLiveFor(s *Subscriber) bool {
-	if u.abridged.isUsableBy(s) {
+	if u.isImmediate {
+		return true
+	} else if u.abridged.isUsableBy(s) {
 		return len(u.abridged.record) <= maxLiveRecordBytes
 	}
 	return u.encoded != nil && len(u.encoded) <= maxLiveRecordBytes
