@@ -20,6 +20,9 @@ const (
 	// For reorderingPeriod after its arrival, an operation can be passed by older ones. A new leader thereby
 	// restores the previous one's order, and a device that overstates its wait cannot starve others.
 	reorderingPeriod = 5 * time.Second
+	// For lateCollectionPeriod, a collection takes the older updates that were absent at its start, as after a change of
+	// the leader. The next one may be a whole starvation time away.
+	lateCollectionPeriod = maxDeviceWait / 2
 	// maxOfferedUsers bounds the Adds and Removes that one turn is asked to carry.
 	maxOfferedUsers = 512
 	// maxRepairCount allows for a resync and the replacements after it. Any member can claim to repair.
@@ -45,8 +48,9 @@ type ordinaryQueue struct {
 	holder  *operation
 	turnEnd time.Time
 	// held has the proposals that the turns were given.
-	held         group.HeldProposals
-	hasCollected bool
+	held group.HeldProposals
+	// collectionStart is zero unless Update proposals have been asked for.
+	collectionStart time.Time
 	// lateUsers have let a turn expire.
 	lateUsers []string
 }
@@ -151,7 +155,14 @@ func (q *ordinaryQueue) enter(arrival Arrival, now time.Time) {
 	if o.owesProposal && (o.isAsked || !o.needsProposal()) {
 		o.owesProposal = false
 		q.version++
+	} else if q.isLateForCollection(o, now) {
+		o.owesProposal = true
 	}
+}
+
+func (q *ordinaryQueue) isLateForCollection(o *operation, now time.Time) bool {
+	isOpen := now.Sub(q.collectionStart) < lateCollectionPeriod && q.holder == nil && len(q.lateUsers) == 0
+	return isOpen && o.needsProposal() && !o.isAsked && !o.isDone && o.startTime.Before(q.collectionStart)
 }
 
 func (q *ordinaryQueue) insertOperation(o *operation, arrival Arrival, now time.Time) {
@@ -243,8 +254,8 @@ func (q *ordinaryQueue) advance(now time.Time) (deadline time.Time) {
 	next := q.selectHolder(active, now)
 	if next == nil {
 		return now.Add(baseTurnTerm)
-	} else if !q.hasCollected && next.needsProposal() {
-		q.startCollection(active)
+	} else if q.collectionStart.IsZero() && next.needsProposal() {
+		q.startCollection(active, now)
 	}
 	for _, o := range active {
 		if o.owesProposal && !q.canPreempt(next) {
@@ -272,13 +283,13 @@ func (q *ordinaryQueue) canPreempt(o *operation) bool {
 }
 
 // startCollection asks for Update proposals if one commit could not complete the waiting updates otherwise.
-func (q *ordinaryQueue) startCollection(active []*operation) {
+func (q *ordinaryQueue) startCollection(active []*operation, now time.Time) {
 	updates := slices.DeleteFunc(slices.Clone(active), func(o *operation) bool { return !o.needsProposal() || o.isGranted })
 	if len(updates) > 1 {
 		for _, o := range updates {
 			o.owesProposal = true
 		}
-		q.hasCollected = true
+		q.collectionStart = now
 		q.version++
 	}
 }
@@ -383,6 +394,6 @@ func (q *ordinaryQueue) endEpoch(epoch uint64, isCompleted func(*operation) bool
 		o.isGranted, o.isOffered, o.owesProposal, o.isAsked = false, false, false, false
 		o.wasGivenProposals, o.isTurnRepeated = false, false
 	}
-	q.holder, q.held, q.hasCollected, q.lateUsers = nil, nil, false, nil
+	q.holder, q.held, q.collectionStart, q.lateUsers = nil, nil, time.Time{}, nil
 	q.version++
 }

@@ -198,6 +198,13 @@ var schedulerScripts = map[string]string{
 	"a sibling's own update ends a device's wait": `
 		update a1; update a2 rtt=100; poll a1 -> propose; poll a2 -> propose; propose a1; propose a2
 		poll a1 -> turn ~a; commit a1 -> ok; poll a2 -> retry`,
+	"a collection takes an older update that arrives late, but no newer one": `
+		update a rtt=1000; update b rtt=1000; poll a -> propose; poll b -> propose
+		sleep 500; update c rtt=1000 waited=501; update d rtt=1000 waited=500; poll c -> propose; poll d -> wait 2250
+		propose a; propose b; poll a -> wait 2250; propose c; poll c -> turn ~a ~b`,
+	"late updates prolong a collection by a bounded time": `
+		update a rtt=2000; update b rtt=2000; poll a -> propose; poll b -> propose
+		sleep 2500; update c waited=60000; poll c -> wait 1750`,
 	"a collection ends without an update that is overdue": `
 		update a; update b; poll a -> propose; poll b -> propose
 		propose a; poll a -> wait 250; sleep 250; poll a -> turn`,
