@@ -16,7 +16,8 @@ const (
 type hold struct {
 	// start is zero while there is no hold.
 	start time.Time
-	// awaitsCommit means that the hold lasts until a starved commit has had its turn. Otherwise it ends with the pause.
+	// awaitsCommit means that the hold lasts until a starved commit has had its turn. Otherwise it ends with the pause,
+	// or with a turn that carries collected updates.
 	awaitsCommit bool
 	// The next hold follows both cooldownEnd and a refresh.
 	cooldownEnd   time.Time
@@ -64,6 +65,8 @@ func (s *Scheduler) GetRefreshDelay(now time.Time) time.Duration {
 		return 0
 	}
 	limit, end := h.start.Add(maxHold), selectLater(h.start, s.pause.getEnd(false))
+	// The rest of that turn is shorter than the hold which its updates would need later.
+	end = selectLater(end, s.ordinary.getCollectedTurnEnd())
 	if h.awaitsCommit && s.ordinary.hasStarvedOperation(now) {
 		end = limit
 	} else if h.awaitsCommit {

@@ -100,6 +100,14 @@ func (q *ordinaryQueue) hasStarvedOperation(now time.Time) bool {
 	return slices.ContainsFunc(q.operations, func(o *operation) bool { return o.isActive(now) && o.isStarved() })
 }
 
+// getCollectedTurnEnd returns zero unless the current turn carries other devices' Updates.
+func (q *ordinaryQueue) getCollectedTurnEnd() time.Time {
+	if q.holder == nil || !q.holder.wasGivenProposals {
+		return time.Time{}
+	}
+	return q.turnEnd
+}
+
 func (o *operation) needsProposal() bool {
 	return o.CanPropose && !o.OnlyEndsEpoch && o.Proposal == nil
 }

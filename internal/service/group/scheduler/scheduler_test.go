@@ -254,6 +254,10 @@ var schedulerScripts = map[string]string{
 	"a message holds refreshes only after it has lost to one, and until it is accepted": `
 		starve 1000; suspended -> 0; replace; pause 1000; suspended -> 0
 		starve 1000; suspended -> 1000; sleep 500; accept; accept; suspended -> 20`,
+	"a message's hold includes a turn that carries the updates collected meanwhile": `
+		update a rtt=1000; update b rtt=1000; replace; starve 2000; poll a -> propose; poll b -> propose
+		sleep 1000; propose a; propose b; accept; suspended -> 20; poll a -> turn ~b; suspended -> 2250
+		sleep 1000; commit a ~b -> ok; suspended -> 0`,
 	"a refresh waits for one hold, whatever other refreshes come": `
 		refresh r; poll r -> turn; replace; starve 100; sleep 200; suspended -> 0; replace; starve 100; suspended -> 0
 		refresh r; poll r -> turn; commit r -> ok; starve 100; suspended -> 100`,
