@@ -167,6 +167,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [checker-coverage](checker-coverage.md): The defects that the checker missed.
 - [planted-bugs](planted-bugs.md): Planted bugs show that the checker can fail.
 - [fault-test](fault-test.md): The schedule of the fault test, and its results.
+- [fault-test-bottlenecks](fault-test-bottlenecks.md): What limits that test on one machine: the shared disk, one leader's link and leaf updates.
 - [virtual-time](virtual-time.md): Real nodes and devices run in virtual time.
 - [load-generator](load-generator.md): When the load generator is the bottleneck.
 - [population-setup](population-setup.md): Building a population through the API.
