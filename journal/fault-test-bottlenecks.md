@@ -15,7 +15,7 @@ We suspected the fair queues, the archive, and a higher CPU cost of each operati
 With withheld CPU time either build fell behind, mostly before the links were capped. Whether that explains the 41,247 is unknown: its host's figures were not kept, and the last minute was not compared.
 
 ## The siblings saturated the nodes' disk
-The 170 sibling processes wrote 140 to 190 MB/s to the disk that holds all volumes, and spent a third of their CPU time in SQLite's writer. A log sync took up to 100 ms.
+Up to 198 sibling processes wrote 140 to 190 MB/s to the disk that holds all volumes, and spent a third of their CPU time in SQLite's writer. A log sync took up to 100 ms.
 Node 2 must sync its restored directory before it serves, so it began to catch up in second 62 instead of 58, just as the links were capped.
 When node 3 was cut off in second 72, the 13 shards of nodes 1 to 3 needed that replica, and committed little or nothing for 8 to 16 s.
 
@@ -25,8 +25,8 @@ When node 3 was cut off in second 72, the 13 shards of nodes 1 to 3 needed that 
 | Write less in the SDK | The delay of a write bounds the life of consumed secrets on disk. Not tried; a device in these groups still writes 1 MB/s |
 | A sibling outside its own revocation buffers its writes in memory | Chosen. It sends and receives the same, and its revocation writes to SQLite as before |
 
-With that change alone the mean log sync is 2 to 4 ms until second 120, and a send takes 30 to 90 ms at the gateway in seconds 12 to 60, instead of 70 to 500. Node 2 catches up from before second 60, and the
-shards keep committing after second 72. This removes a disturbance by the simulator, and is no gain of the product. The siblings in their revocations still write up to 200 MB/s and take up to 14 cores.
+With that change alone the mean log sync is 2 to 4 ms until second 120, and a send takes 30 to 90 ms at the gateway in seconds 12 to 60, instead of 70 to 500. Node 2 catches up from before second 60, and node 1
+applies 1,100 to 2,300 commands a second in seconds 72 to 84, instead of 0 to 1,300 (two runs each). This removes a disturbance by the simulator, and is no gain of the product. The siblings in their revocations still write up to 200 MB/s and take up to 14 cores.
 
 ## Leaf updates in hot groups
 In a stream of revocations, updates are served only in a hold, about once in 13 s. Traces of one group's scheduler in virtual time, at round trips of 1 s, showed four ways to waste one.
@@ -58,11 +58,11 @@ In `crashing_leaders` a fault every 9 s ends most holds:
 Another run of seed 1 before the changes had 257. With the first three, the slowest revocation took 10 to 17 s instead of 8 to 12, and the slowest send in a sealed group 12 to 27 s instead of 11 to 16.
 
 ## What remains
-Over four fifths of the failed calls are in the five hot groups and the two busiest small ones. They begin in seconds 50 to 120.
+Over three quarters of the failed calls are in the five hot groups and the two busiest small ones. Most begin in seconds 60 to 130.
 
 - **Node 1 leads 10 to 13 of its set's 13 shards in seconds 48 to 84**, in three of the four runs in which we looked. Node 3 counts as slow and node 2 is behind, so node 1's link limits half of the shards while others are idle.
-  We did not trace why shards that commit with node 2 stay there. A transfer needs 2 s without a missed heartbeat, which a full link may never give.
-- **The worker has a backlog of about 80,000 jobs from second 105 on.** It gets 6 to 7 cores, below the siblings' priority. A hot group then accepted no message for up to 50 s:
+  We did not trace that. Some shards may still wait for node 2, and a transfer needs 2 s without a missed heartbeat, which a full link may never give.
+- **The worker has a backlog of about 80,000 jobs from second 105 on.** It gets 6 to 7 cores, below the siblings' priority. A hot group then accepted no message for up to 80 s:
   its senders were refused for a seal or an old epoch in turn.
-- **About 4.5% of the calls are superseded**, because a delayed Add or Remove leaves their sender outside the group. That alone nearly exhausts the 5% of messages that may go unserved.
+- **4 to 5% of the calls are superseded**, we infer because a delayed Add or Remove leaves their sender outside the group. That alone nearly exhausts the 5% of messages that may go unserved.
 - An update still needs an epoch that lasts two round trips. A signed Remove and Add of the own leaf, which any commit could carry, is [not built](scheduler.md#policy).
