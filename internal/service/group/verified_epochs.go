@@ -11,6 +11,21 @@ import (
 
 // A sibling can verify all ciphertexts of an update path, and reports the epochs for which it has. Such a path needs no
 // repair when its device is revoked. The sibling may be stolen too, so from then on the path counts as the sibling's.
+//
+// An honest commit stays unverified, and costs a repair, if:
+//
+//   - no surviving sibling has followed and reported it before the seal, for example because all were offline;
+//   - the sibling was linked, resynced after losing its state, or failed to verify another commit of the user, after
+//     that commit;
+//   - it refreshed a stale leaf, which matters only if another revocation follows before the members' next updates;
+//   - it or a later commit of the device had recovery entries;
+//   - another implementation made it.
+//
+// A sibling with the SDK of 0.3.0 does not check external_pub. The commits that it has verified still get an entry, but
+// cost no member of that release a new leaf.
+//
+// The service keeps one range for each device. It ignores a report that has neither a synchronized epoch nor a
+// sibling's latest commit, names a future epoch, or precedes a restore.
 
 // DescribeVerifiedEpochs returns the command for a request of the device deviceKey of user.
 func DescribeVerifiedEpochs(user string, deviceKey []byte, request *korvelv1.ReportVerifiedEpochsRequest) *grouppb.VerifiedEpochs {

@@ -1,10 +1,3 @@
-// Package wake asks a mobile push service to make sleeping devices connect.
-//
-// It wraps the account and group services, so a node without a webhook does none of its work. A
-// group's leader reports the members of groups with new messages to their account shards. An
-// account's leader coalesces those reports with the account's own changes, and posts the devices
-// that have no session. Revocations have their own loop, which no backlog delays and which a new
-// leader resumes from the stored state. All other state is in memory, and a new leader repeats the recent wakes.
 package wake
 
 import (

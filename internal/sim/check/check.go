@@ -4,6 +4,10 @@
 // The reference for each group is its log as fetched after the run. Everything that clients were
 // told earlier must agree with it. Times of two workers are compared only through the measured
 // bounds of their clocks' offset, so no violation depends on clock synchronisation.
+//
+// A test of P3 is void, and fails, unless the stolen state decrypts one of three probes from just before the report. If
+// an overload delays all three past the report, a probe from before the traffic replaces them. If a restore loses them,
+// any message that it kept does.
 package check
 
 import (

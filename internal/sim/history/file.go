@@ -1,4 +1,24 @@
 // Package history records what simulated clients sent and got back, and stores it compactly.
+//
+// A history has these entries:
+//
+//   - Attempt: each transmission of a message or commit, each KeyPackage probe, and every request of a stolen device,
+//     with its times and result.
+//   - Observation: each distinct view of a log position: the commit and new epoch authenticator, the sender and
+//     plaintext, or the author of an Add or Remove.
+//   - Stream: for each device and group: runs of delivered sequences, gaps, and the final cursor, epoch and
+//     authenticator.
+//   - Generations: each operation generation that was reserved, taken, or sent in a commit or Update.
+//   - Revocation: when clients heard each status, the pending lists, when siblings ran, which commits the stolen device
+//     built to be unprocessable, and what its state derived.
+//   - Placement: the replicas of each shard of a local cluster with faults, read once a second.
+//   - Group log: the whole log as its owner fetched it after all faults had healed, with the membership parsed from its
+//     commits.
+//
+// Bodies are stored as 64-bit digests. A file is a version line, then zstd-compressed History messages
+// (internal/sim/history/history.proto), each labelled with one of 256 partitions by group, or as common to all. Package
+// check reads up to 16 partitions at a time, in parallel, which bounds its memory. Leaf keys are compared across all
+// partitions.
 package history
 
 import (

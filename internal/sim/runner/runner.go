@@ -1,5 +1,3 @@
-// Package runner executes one worker's share of a workload against a cluster, through the SDK and
-// the public API, and writes its history.
 package runner
 
 import (

@@ -1,10 +1,3 @@
-// Package stolen is the simulator's model of a stolen device: a copy of one
-// device's secrets that ignores the SDK's rules and never deletes a key.
-//
-// During a run, Perform sends the requests of a workload's stolen_device_actions
-// to the simulated cluster. After the run, ReadAccountLog and ReadGroupLog give
-// the copy every log record and report which epochs its keys yield (P3)
-// and which messages they decrypt (P8).
 package stolen
 
 import (
