@@ -24,6 +24,8 @@ import (
 const (
 	adminTokenVariable = "KORVEL_ADMIN_TOKEN"
 	adminCallTimeout   = 8 * time.Second
+	// jobProgressTimeout allows for reading every account of a job from shards that the job keeps busy.
+	jobProgressTimeout = 30 * time.Second
 	// minListBytesPerSecond covers the transfer of a list, that of the reply, and the work on its rows.
 	minListBytesPerSecond = 100_000
 	adminRetryDelay       = 300 * time.Millisecond
@@ -164,6 +166,8 @@ func computeCallTimeout(request any) time.Duration {
 	byteCount := proto.Size(message)
 	if query, _ := request.(*korvelv1.GetRevocationJobRequest); query.GetListsDevices() {
 		byteCount = korvelv1.MaxFrameBytes / 4
+	} else if query != nil {
+		return jobProgressTimeout
 	}
 	return adminCallTimeout + time.Duration(byteCount/minListBytesPerSecond)*time.Second
 }

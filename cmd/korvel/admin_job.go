@@ -166,7 +166,11 @@ func summarizeJob(job *korvelv1.RevocationJob) string {
 func describePendingLeaves(progress *korvelv1.RevocationJobProgress) string {
 	var parts []string
 	for _, pending := range progress.Pending {
-		parts = append(parts, fmt.Sprintf("%d %s", pending.LeafCount, formatEnumValue(pending.Reason)))
+		reason := formatEnumValue(pending.Reason)
+		if pending.Reason == korvelv1.PendingGroup_UNSPECIFIED {
+			reason = "too many to examine now"
+		}
+		parts = append(parts, fmt.Sprintf("%d %s", pending.LeafCount, reason))
 	}
 	if progress.OfflineLeafCount > 0 {
 		parts = append(parts, fmt.Sprintf("%d in %d sealed groups with no member online", progress.OfflineLeafCount, progress.OfflineGroupCount))

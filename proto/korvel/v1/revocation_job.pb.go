@@ -485,7 +485,8 @@ type RevocationJobProgress struct {
 	RefreshedLeafCount uint64 `protobuf:"varint,9,opt,name=refreshed_leaf_count,json=refreshedLeafCount,proto3" json:"refreshed_leaf_count,omitempty"`
 	EvictedLeafCount   uint64 `protobuf:"varint,10,opt,name=evicted_leaf_count,json=evictedLeafCount,proto3" json:"evicted_leaf_count,omitempty"`
 	PendingLeafCount   uint64 `protobuf:"varint,11,opt,name=pending_leaf_count,json=pendingLeafCount,proto3" json:"pending_leaf_count,omitempty"`
-	// With counts_reasons: the pending leaves, without those of offline_leaf_count.
+	// With counts_reasons: the pending leaves, without those of offline_leaf_count. Those that are not read within a few
+	// seconds have the reason UNSPECIFIED.
 	Pending []*PendingLeaves `protobuf:"bytes,12,rep,name=pending,proto3" json:"pending,omitempty"`
 	// With counts_reasons: the sealed groups in which no member has a connected device, and their pending leaves.
 	OfflineGroupCount uint32 `protobuf:"varint,13,opt,name=offline_group_count,json=offlineGroupCount,proto3" json:"offline_group_count,omitempty"`

@@ -19,7 +19,9 @@ const (
 	devicesPerRead = 1024
 	// listCallTimeout is the time after which a shard counts as unavailable for one part of a list. It exceeds an election.
 	listCallTimeout = 4 * time.Second
-	// presenceCallTimeout is shorter, because the call is within one of those.
+	// reasonsTimeout is the time after which the remaining pending leaves are only counted. Millions would take too long.
+	reasonsTimeout = 3 * time.Second
+	// presenceCallTimeout is for a call within one that has listCallTimeout.
 	presenceCallTimeout = time.Second
 )
 
@@ -34,17 +36,21 @@ func FetchJobProgress(
 	caller.Administrator = job.Job.Administrator // An operator's caller has none.
 	sum := &progressSum{total: &korvelv1.RevocationJobProgress{}, isOffline: map[string]bool{}}
 	var shards sync.WaitGroup
+	reasonsDeadline := time.Now().Add(reasonsTimeout)
 	for id, devices := range account.PartitionDevices(job, router.Layout()) {
 		shards.Go(func() {
 			unreadCount := len(devices)
 			for _, part := range account.SplitByUser(devices, devicesPerRead) {
+				countsReasons := request.CountsReasons && time.Now().Before(reasonsDeadline)
 				callContext, cancel := context.WithTimeout(ctx, listCallTimeout)
 				progress, err := GetBatchProgress.Call(callContext, router, id, &accountpb.DeviceBatch{
-					Caller: caller, Devices: part, CountsReasons: request.CountsReasons, ListsDevices: request.ListsDevices,
+					Caller: caller, Devices: part, CountsReasons: countsReasons, ListsDevices: request.ListsDevices,
 				})
 				cancel()
 				if err != nil {
 					break
+				} else if leafCount := progress.Progress.GetPendingLeafCount(); request.CountsReasons && !countsReasons && leafCount > 0 {
+					addPendingLeaves(progress.Progress, korvelv1.PendingGroup_UNSPECIFIED, leafCount)
 				}
 				unreadCount -= len(part)
 				sum.addBatch(progress)

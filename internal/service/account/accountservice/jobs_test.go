@@ -128,6 +128,23 @@ func TestJobSplitsTheSealOfAUserWithManyGroups(t *testing.T) {
 	})
 }
 
+func TestSlowProgressCountsTheRemainingLeavesWithoutReasons(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		id := f.startJob(jobCaller, f.enrolUsers(devicesPerRead+1, 1)...)
+		advanceClock(time.Second)
+		f.cluster.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
+			if method == GetBatchProgress.Method {
+				time.Sleep(reasonsTimeout)
+			}
+			return shardtest.NoFault
+		})
+		progress := f.getJobProgress(jobCaller, id)
+		requireEqual(f, "offline_leaf_count", progress.OfflineLeafCount, devicesPerRead)
+		requireEqual(f, "the reason of the other leaves", progress.Pending[0].Reason, korvelv1.PendingGroup_UNSPECIFIED)
+		requireEqual(f, "their number", progress.Pending[0].LeafCount, 1)
+	})
+}
+
 func TestJobSurvivesItsLeaderAndAnUnavailableShard(t *testing.T) {
 	const userCount = 12
 	runWithAccountShards(t, 2, func(f *fixture) {

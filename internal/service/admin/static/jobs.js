@@ -48,7 +48,8 @@ function renderJob({ job, reasons }) {
     [progress.unavailableCount, "bad", "Devices of unknown state, because their shard is unavailable"],
     [progress.awaitingRecoveryCount, "warning", "Users with no active device left, who must recover their accounts"],
   ].filter(([count]) => count > 0).map(([count, className, text]) => createElement("p", { className }, `${text}: ${formatCount(count)}.`));
-  const pending = reasons.pending.map(({ reason, leafCount }) => [reasonDescriptions[reason], formatCount(leafCount)]);
+  const pending = reasons.pending.map(({ reason, leafCount }) =>
+    [reasonDescriptions[reason] ?? "Too many to examine now", formatCount(leafCount)]);
   if (reasons.offlineGroupCount > 0) {
     pending.push([`In sealed groups with no member online (${formatCount(reasons.offlineGroupCount)})`, formatCount(reasons.offlineLeafCount)]);
   }

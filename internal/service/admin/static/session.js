@@ -1,7 +1,7 @@
 // Sign-in and API calls. The ID token lives in sessionStorage, so it ends with the tab.
 
 const callTimeoutMs = 15000;
-// A list adds to the timeout.
+// A list adds to the timeout, and so does reading a job's accounts.
 const minBytesPerMs = 100;
 
 const readStored = (key) => JSON.parse(sessionStorage.getItem(key));
@@ -39,7 +39,7 @@ export async function callApi(method, request = {}) {
   const session = getSession();
   const headers = session ? { Authorization: `Bearer ${session.idToken}` } : {};
   const body = JSON.stringify(request);
-  const signal = AbortSignal.timeout(callTimeoutMs + Math.floor(body.length / minBytesPerMs));
+  const signal = AbortSignal.timeout((method === "GetRevocationJob" ? 2 : 1) * callTimeoutMs + Math.floor(body.length / minBytesPerMs));
   const options = { method: "POST", headers, body, signal };
   const { status, text } = await fetch(`api/${method}`, options)
     .then(async (response) => ({ status: response.status, text: await response.text() }))
