@@ -7,6 +7,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 ## Revocation
 
 - [replacement](replacement.md): One KeyPackage lets any member refresh the user's leaf in every group.
+- [lost-hedges](lost-hedges.md): A reporter's commit that loses to an ordinary one gets the next epoch.
 - [replacement-cost](replacement-cost.md): What sealing, inviting, validating and pushing 3,000 commits costs the service.
 - [seal](seal.md): A group refuses messages between the report and its refresh.
 - [leases](leases.md): Gateways serve a device only under a lease, so a lockout has a bound.
@@ -70,6 +71,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 ## The device
 
 - [device-api](device-api.md): One multiplexed stream carries all of a device's requests.
+- [bulk-calls](bulk-calls.md): What a recovery, a rejoin and a cold phone download for 3,000 groups, and why removals share a commit.
 - [device-commits](device-commits.md): An own commit takes effect through the log, so no pending state is stored.
 - [engine-packages](engine-packages.md): The engine is split by who owns which state, and no part holds the device.
 - [group-state-machine](group-state-machine.md): One state machine decides what a device's group does next.

@@ -3,7 +3,7 @@ package refresh
 // A revocation takes as long as its slowest invited member. The device that has reported the theft therefore races
 // them: it sends one hedged commit to each group whose log it has, the smallest first. A hedge that loses to a
 // Replacement keeps its slots of windowHedge, which bounds the wasted work where the members are faster. One that loses to
-// another commit gets a turn, and continues as an ordinary refresh. See journal/replacement.md.
+// another commit gets a turn, and continues as an ordinary refresh. See journal/replacement.md and journal/lost-hedges.md.
 
 // canHedge reports whether l, which is not due, may get a hedged commit.
 func (s *Scheduler) canHedge(l *leaf) bool {
