@@ -45,3 +45,32 @@ func TestFaultSelfRevocationSucceedsWithoutTheArchive(t *testing.T) {
 		c.expectLockoutAfterRollback(s)
 	})
 }
+
+// A thief revokes the stolen device, which holds no recovery. The help desk then reports it during an outage of the
+// archive, and all machines are lost. If the command has succeeded, the report's hold must survive.
+func TestFaultReportOfASelfRevokedDeviceSucceedsWithoutTheArchive(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasOutage bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
+		laptop := c.enrolUser("kofi", "laptop")
+		_, err := laptop.Revoke(laptop.createContext(), laptop.ID())
+		harness.RequireSuccess(t, "revoke the own device", err)
+		laptop.closeDevice()
+		c.requireAdmin("status", "kofi", "laptop", "--watch")
+		c.waitForBackup()
+		resumeArchive := func() {}
+		if hasOutage {
+			resumeArchive = c.interruptArchive()
+			if _, err := c.runAdmin("revoke", "kofi", "laptop", "--timeout", "3s"); err != nil {
+				return
+			}
+		} else {
+			c.requireAdmin("revoke", "kofi", "laptop")
+			c.waitForBackup()
+		}
+		c.signalNodes(syscall.SIGKILL, c.listNodes()...)
+		resumeArchive()
+		c.startOnNewMachines("standby")
+		c.recoverShards()
+		c.expectRecoveryHold("kofi")
+	})
+}
