@@ -127,3 +127,9 @@ func (d *Device) ReportRestore(id GroupID) {
 func (d *Device) DropEarlierEpochs() (droppedCount int, err error) {
 	return d.account.DropEarlierEpochs()
 }
+
+// ExtendTransferWait makes the device wait timeout for a sibling's transfer.
+func (d *Device) ExtendTransferWait(timeout time.Duration) { d.account.ExtendTransferWait(timeout) }
+
+// SyncEpochs returns once the device has every derivation epoch that it can still get.
+func (d *Device) SyncEpochs(ctx context.Context) error { return d.account.SyncEpochs(ctx) }

@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -166,22 +167,33 @@ func (a *Account) SyncEpochs(ctx context.Context) error {
 
 // restartEpochsDeadline gives siblings time again if none has answered the latest inner resync. The caller holds the mutex.
 func (a *Account) restartEpochsDeadline() {
-	if a.stored.LostPrivateKey == nil {
-		return
+	if a.stored.LostPrivateKey != nil && a.hasActiveSibling() {
+		a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
 	}
+}
+
+// hasActiveSibling reports whether the inner tree has another device that is not revoked. The caller holds the mutex.
+func (a *Account) hasActiveSibling() bool {
 	keys, _ := a.inner.Devices() // The inner tree is wholly in memory.
-	for _, key := range keys {
+	return slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool {
 		isRevoked := slices.ContainsFunc(a.stored.RevokedKeys, func(revoked []byte) bool { return bytes.Equal(revoked, key) })
-		if !isRevoked && !key.Equal(a.session.PublicKey()) {
-			a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
-		}
+		return !isRevoked && !key.Equal(a.session.PublicKey())
+	})
+}
+
+// getEpochsDeadline returns the zero time if no sibling can send a transfer: that of a revoked one precedes its
+// revocation in the log. A lost inner tree may omit siblings. The caller holds the mutex.
+func (a *Account) getEpochsDeadline() time.Time {
+	if a.epochsDeadline.IsZero() || !a.stored.InnerIsLost && !a.hasActiveSibling() {
+		return time.Time{}
 	}
+	return a.epochsDeadline
 }
 
 func (a *Account) applyDeferredTransfers() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.stored.DeferredTransfers) > 0 && !time.Now().Before(a.epochsDeadline) {
+	if len(a.stored.DeferredTransfers) > 0 && !time.Now().Before(a.getEpochsDeadline()) {
 		a.finishEpochTransfer()
 		a.save(nil)
 	}
@@ -201,7 +213,7 @@ func (a *Account) waitForTransfer(ctx context.Context) error {
 		changed := a.changed.GetChannel()
 		select {
 		case <-changed:
-		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
+		case <-time.After(time.Until(readLocked(a, a.getEpochsDeadline))):
 			a.applyDeferredTransfers()
 			return nil
 		case <-ctx.Done():

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"time"
 
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/virtualclient"
@@ -40,4 +41,11 @@ func (a *Account) DropEarlierEpochs() (droppedCount int, err error) {
 		return nil
 	})
 	return droppedCount, err
+}
+
+// ExtendTransferWait makes the wait for a sibling's transfer last timeout from now, as if an inner resync had just started it.
+func (a *Account) ExtendTransferWait(timeout time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.epochsDeadline = time.Now().Add(timeout)
 }
