@@ -129,6 +129,8 @@ func (r *route) finishAttempt(c *call, attempt int, reply []byte, transportError
 	r.mutex.Unlock()
 	if c.mayBeApplied && errors.Is(err, shard.ErrNotApplied) {
 		err = &classifiedError{shard.ErrOutcomeUnknown, "outcome unknown: the reply was lost and the retry was refused: " + err.Error()}
+	} else if c.mayBeApplied {
+		shard.ReportRepetition(c.ctx)
 	}
 	c.callback(reply, err)
 }

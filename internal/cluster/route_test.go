@@ -7,6 +7,8 @@ import (
 
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // callAfterFailures calls the account shard, whose leader answers the first failureCount transmissions with failure.
@@ -51,6 +53,30 @@ func TestLeaderThatAnswersForOtherShardsIsProbedLater(t *testing.T) {
 		}
 		if tickCount != expectedTicks {
 			t.Errorf("with isAnswering %t, the first probe is due after %d ticks, expected %d", isAnswering, tickCount, expectedTicks)
+		}
+	}
+}
+
+func TestRefusalInsideTheReplyToARetransmissionHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	leader := c.machines[1].node
+	var losesReply atomic.Bool
+	leader.transport.RegisterHandler(methodShardRequest, func(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+		if shard.Method(message.Tag) != servicepb.MethodDeviceRequest {
+			leader.router.handleShardRequest(from, message, reply)
+		} else if losesReply.Swap(false) {
+			reply(nil, encodeError(shard.ErrOutcomeUnknown))
+		} else {
+			reply(servicepb.NewErrorResponse(&korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE}).MarshalVT())
+		}
+	})
+	for _, expected := range []korvelv1.Error_Code{korvelv1.Error_UNAVAILABLE, korvelv1.Error_OUTCOME_UNKNOWN} {
+		losesReply.Store(expected == korvelv1.Error_OUTCOME_UNKNOWN)
+		response, err := servicepb.ServeDevice.Call(c.createSlowCallContext(), c.gateway.Router(), accountShard, &servicepb.DeviceRequest{})
+		requireNoError(t, err)
+		if code := response.GetError().GetCode(); code != expected {
+			t.Errorf("the response has code %s, expected %s", code, expected)
 		}
 	}
 }

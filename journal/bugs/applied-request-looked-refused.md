@@ -13,3 +13,8 @@ An enrolment, link request or approval with a refused token likewise succeeds, a
 **Cost.** One linearizable read for each refused sign-in.
 
 **Test.** The four `TestRetryOfAnApplied…` tests and `TestRevocationAfterALostReplyIsAnUnknownOutcome`.
+
+## A refusal inside the reply to a retransmission
+The router converted only Go errors after a lost reply. A service also refuses inside its `Response`, which the router cannot read, so a raw client got `UNAVAILABLE` for an accepted message.
+The router now sets a flag in the call's context, and the gateway and `Stub` convert the refusals that are not final for every copy. The gateway's repetition for an evicted chunk sets it too.
+Decoding in the router was rejected, since chunked replies have another type. A forwarded claim and an unconfirmed deactivation also called a possible effect `UNAVAILABLE`.

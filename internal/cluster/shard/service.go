@@ -168,6 +168,7 @@ type Router interface {
 	// Call sends a request to the leader of a shard and returns the reply. It
 	// follows leader changes until ctx ends or the router's timeout expires,
 	// and resends after a lost reply, so every method must be idempotent.
+	// WithRepetitionFlag tells the caller of that.
 	// ErrOverloaded and the handler's own errors are returned without a retry.
 	Call(ctx context.Context, id ID, method Method, payload []byte) ([]byte, error)
 	// CallAsync is the callback form of Call, and uses no goroutine.

@@ -38,6 +38,8 @@ type backend struct {
 	omitsHistory bool
 	// interceptReply, if set, decides when a computed reply is sent.
 	interceptReply atomic.Pointer[func(request shard.Request, send func())]
+	// refusals has the errors of device requests, by their number from 1.
+	refusals map[int]*korvelv1.Error
 	// reportCount counts the calls of servicepb.MethodReportMessages.
 	reportCount atomic.Int32
 
@@ -228,7 +230,9 @@ func wrapWithLock[In, Out any](b *backend, serve func(In) Out) func(context.Cont
 
 func (b *backend) serveDevice(request *servicepb.DeviceRequest) *korvelv1.Response {
 	b.served = append(b.served, request)
-	if request.Request.GetFetch() != nil {
+	if refusal := b.refusals[len(b.served)]; refusal != nil {
+		return servicepb.NewErrorResponse(refusal)
+	} else if request.Request.GetFetch() != nil {
 		return buildLargeFetchResponse()
 	} else if request.Request.GetCommit().GetCanPropose() {
 		return &korvelv1.Response{Body: &korvelv1.Response_Commit{Commit: &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{}}}}

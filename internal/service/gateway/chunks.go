@@ -129,6 +129,7 @@ func (g *Gateway) callChunked(ctx context.Context, id shard.ID, method shard.Met
 		case err != nil || isComplete:
 			callback(response, err)
 		default:
+			shard.ReportRepetition(ctx)
 			g.callChunked(ctx, id, servicepb.MethodChunkedRetry, payload, callback)
 		}
 	})

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"sync/atomic"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
@@ -43,6 +44,8 @@ type forwardedCall struct {
 	isServed bool
 	// awaitsDeposit marks a message whose latency depends on its sender's next request.
 	awaitsDeposit bool
+	// isRepeated means that the shard may have applied a transmission before the one that it has answered.
+	isRepeated atomic.Bool
 }
 
 // submitRead forwards r once its connection has capacity for the response.
@@ -218,6 +221,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	}
 	c.span.AddEvent("forwarded")
 	ctx := traffic.WithDeadline(traffic.WithClass(c.span.AddToContext(g.ctx), c.class), c.ticket.GetDeadline())
+	ctx = shard.WithRepetitionFlag(ctx, &c.isRepeated)
 	if c.kind.isChunked {
 		g.callChunked(traffic.WithLargeReplies(ctx), c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
 	} else {
@@ -260,6 +264,12 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 	}
 	if c.kind.hasPriority {
 		c.session.observeResponse(response)
+	}
+	if err == nil && !c.isServed && c.isRepeated.Load() {
+		var decoded korvelv1.Response
+		if decoded.UnmarshalVT(response) == nil && servicepb.QualifyRepeatedResponse(&decoded) {
+			response = wirefield.EncodeMessage(&decoded)
+		}
 	}
 	switch s := c.session; {
 	case err != nil:

@@ -4,6 +4,7 @@ package servicepb
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
@@ -113,13 +114,16 @@ func (s Stub[In, Out, InPointer, OutPointer]) CallAsync(
 	if s.class != traffic.Interactive {
 		ctx = traffic.WithClass(ctx, s.class)
 	}
-	router.CallAsync(ctx, id, s.Method, payload, func(reply []byte, err error) {
+	var isRepeated atomic.Bool
+	router.CallAsync(shard.WithRepetitionFlag(ctx, &isRepeated), id, s.Method, payload, func(reply []byte, err error) {
 		output := new(Out)
 		if err == nil {
 			err = OutPointer(output).UnmarshalVT(reply)
 		}
 		if err != nil {
 			output = nil
+		} else if response, isResponse := any(output).(*korvelv1.Response); isResponse && isRepeated.Load() {
+			QualifyRepeatedResponse(response)
 		}
 		callback(output, err)
 	})

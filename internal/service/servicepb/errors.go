@@ -36,3 +36,19 @@ func ConvertError(err error) *korvelv1.Error {
 func NewErrorResponse(err error) *korvelv1.Response {
 	return &korvelv1.Response{Body: &korvelv1.Response_Error{Error: ConvertError(err)}}
 }
+
+// QualifyRepeatedResponse takes the response to a request whose earlier transmission may have been applied. A refusal
+// that describes only the last transmission becomes OUTCOME_UNKNOWN (D1). It reports whether it has changed response.
+func QualifyRepeatedResponse(response *korvelv1.Response) bool {
+	switch refusal := response.GetError(); refusal.GetCode() {
+	case korvelv1.Error_UNAVAILABLE, korvelv1.Error_OVERLOADED, korvelv1.Error_REPAIR_REQUIRED,
+		korvelv1.Error_DEVICE_REVOKED, korvelv1.Error_ACCOUNT_DEACTIVATED:
+		response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{
+			Code: korvelv1.Error_OUTCOME_UNKNOWN, RetryAfterMs: refusal.RetryAfterMs,
+			Message: "the reply was lost and the retry was refused: " + refusal.Error(),
+		}}
+		return true
+	default:
+		return false
+	}
+}

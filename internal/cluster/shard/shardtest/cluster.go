@@ -156,6 +156,7 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 	case DropReply:
 		deliver(func([]byte, error) { callback(nil, fmt.Errorf("%w: reply dropped", shard.ErrOutcomeUnknown)) })
 	case DuplicateRequest:
+		shard.ReportRepetition(ctx)
 		deliver(func([]byte, error) { go deliver(callback) })
 	default:
 		deliver(callback)

@@ -78,7 +78,7 @@ func (c deviceCall) deactivateAccount(input *servicepb.DeviceRequest) error {
 		return err
 	}
 	if err := c.copyDeactivation(c.ctx, c.caller.User); err != nil {
-		return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,
+		return korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN,
 			"user %q is deactivated, but not every account shard has stored that: %v", c.caller.User, err)
 	}
 	return nil

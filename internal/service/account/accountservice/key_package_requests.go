@@ -111,8 +111,10 @@ func (c deviceCall) forwardClaim(user string, claimID []byte) (*korvelv1.Respons
 	request := &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: claim}}
 	id := servicepb.LocateAccount(c.router.Layout(), user)
 	response, err := servicepb.ServeDevice.Call(c.ctx, c.router, id, &servicepb.DeviceRequest{Caller: c.caller, Request: request})
-	if err != nil {
+	if errors.Is(err, shard.ErrNotApplied) {
 		return nil, newShardError(id, err)
+	} else if err != nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the claim: %v", id, err)
 	} else if claimed := response.GetKeyPackage(); claimed != nil {
 		claimed.User = user
 	}
