@@ -21,6 +21,8 @@ The same copy covers the accounts of earlier releases. Until it has arrived, the
 ## Wrong first ideas
 - Writing the records before every change of a binding. A revocation records a new name, and must wait for no other shard. So an existing account publishes just afterwards, until that succeeds.
   If its shard fails in between, an enrolment acts as if that sign-in had not happened yet, as it does for any rename that no sign-in has shown.
+- Treating a new subject like a new name. After that failure and a rename, the subject got a second account. Now the subject's record precedes the binding. A revocation waits up to 2 s for it,
+  and then applies without binding. Marking the shards that have unbound accounts instead would have made one dormant account block enrolments again.
 - Treating a new cluster as complete from the start. An empty shard cannot tell whether the others were created by an earlier release.
 
 ## Result

@@ -125,6 +125,9 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 }
 
 func (e *editor) recordSignIn(signIn *servicepb.VerifiedSignIn) {
+	if signIn.IsSubjectUnpublished {
+		return
+	}
 	if e.IsNameReassigned && e.store.GetCommandVersion() >= shard.Version3 { // The name may have returned to its owner.
 		e.IsNameReassigned, e.isModified = false, true
 	}

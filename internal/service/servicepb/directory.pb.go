@@ -112,8 +112,10 @@ type VerifiedSignIn struct {
 	// Only in a recovery: the subject owns no account, and the caller's has lost its creation and has the name as its ID,
 	// perhaps numbered. An approval then binds it.
 	ClaimsLostAccount bool `protobuf:"varint,20,opt,name=claims_lost_account,json=claimsLostAccount,proto3" json:"claims_lost_account,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The subject's shard has no record that the account's shard may have it, so the account keeps its binding.
+	IsSubjectUnpublished bool `protobuf:"varint,21,opt,name=is_subject_unpublished,json=isSubjectUnpublished,proto3" json:"is_subject_unpublished,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *VerifiedSignIn) Reset() {
@@ -191,6 +193,13 @@ func (x *VerifiedSignIn) GetNeedsApprovalToBind() bool {
 func (x *VerifiedSignIn) GetClaimsLostAccount() bool {
 	if x != nil {
 		return x.ClaimsLostAccount
+	}
+	return false
+}
+
+func (x *VerifiedSignIn) GetIsSubjectUnpublished() bool {
+	if x != nil {
+		return x.IsSubjectUnpublished
 	}
 	return false
 }
@@ -635,7 +644,7 @@ const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\x0esubject_digest\x18\x01 \x01(\fR\rsubjectDigest\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
-	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\xe5\x02\n" +
+	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\x9b\x03\n" +
 	"\x0eVerifiedSignIn\x121\n" +
 	"\abinding\x18\x01 \x01(\v2\x17.korvel.service.BindingR\abinding\x12\"\n" +
 	"\forganization\x18\x02 \x01(\tR\forganization\x123\n" +
@@ -643,7 +652,8 @@ const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\x11is_name_permanent\x18\x04 \x01(\bR\x0fisNamePermanent\x126\n" +
 	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\x123\n" +
 	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\x12.\n" +
-	"\x13claims_lost_account\x18\x14 \x01(\bR\x11claimsLostAccount\"\x97\x01\n" +
+	"\x13claims_lost_account\x18\x14 \x01(\bR\x11claimsLostAccount\x124\n" +
+	"\x16is_subject_unpublished\x18\x15 \x01(\bR\x14isSubjectUnpublished\"\x97\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +

@@ -59,6 +59,7 @@ func (m *VerifiedSignIn) CloneVT() *VerifiedSignIn {
 	r.IsNamePermanent = m.IsNamePermanent
 	r.NeedsApprovalToBind = m.NeedsApprovalToBind
 	r.ClaimsLostAccount = m.ClaimsLostAccount
+	r.IsSubjectUnpublished = m.IsSubjectUnpublished
 	if rhs := m.StandardSubjectDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -346,6 +347,18 @@ func (m *VerifiedSignIn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSubjectUnpublished {
+		i--
+		if m.IsSubjectUnpublished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ClaimsLostAccount {
 		i--
@@ -916,6 +929,9 @@ func (m *VerifiedSignIn) SizeVT() (n int) {
 	if m.ClaimsLostAccount {
 		n += 3
 	}
+	if m.IsSubjectUnpublished {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1475,6 +1491,26 @@ func (m *VerifiedSignIn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClaimsLostAccount = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSubjectUnpublished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSubjectUnpublished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	maxKeysPerCall = 1024
 	// shardLookupTimeout is the time after which a lookup checks whether it needs the shard that has not answered.
 	shardLookupTimeout = 500 * time.Millisecond
+	// subjectPublicationTimeout is the time after which a revocation proceeds without binding the account to a new subject.
+	subjectPublicationTimeout = 2 * time.Second
 )
 
 var (
@@ -61,11 +64,20 @@ func (s *service) areKeysAbsent(ctx context.Context, source shard.ID, keys [][]b
 	return true
 }
 
-// publishAccountKeys returns once the other shards have recorded the keys of the account user of this shard.
-func (s *service) publishAccountKeys(ctx context.Context, user string, binding *servicepb.Binding) error {
+// publishSubject precedes a command that may bind the account of entry, which may be nil, to the subject of signIn.
+// Otherwise an enrolment of that subject could skip this shard, and create a second account.
+func (s *service) publishSubject(ctx context.Context, entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn) error {
+	if bytes.Equal(entry.GetBinding().GetSubjectDigest(), signIn.Binding.SubjectDigest) {
+		return nil
+	}
+	return s.publishKeys(ctx, [][]byte{signIn.Binding.SubjectDigest})
+}
+
+// publishKeys returns once the other shards have recorded that an account of this shard may have keys.
+func (s *service) publishKeys(ctx context.Context, keys [][]byte) error {
 	source := s.replica.ShardID()
 	var calls errgroup.Group
-	for id, keys := range s.groupKeysByShard(account.ListAccountKeys(user, binding)) {
+	for id, keys := range s.groupKeysByShard(keys) {
 		if id == source {
 			continue
 		}

@@ -1,12 +1,14 @@
 package accountservice
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/shard/shardtest"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -85,6 +87,50 @@ func TestRevocationUnderANewNamePublishesItWithoutWaiting(t *testing.T) {
 		advanceClock(time.Second)
 		requireEqual(f, "the name is absent at last", f.isNameAbsent(accountShard, newName), false)
 	})
+}
+
+// S11. After a change of provider, a sign-in may bind the account to a new subject. The account's shard fails just
+// afterwards, and the provider renames the person.
+func TestSubjectOfAReboundAccountGetsNoSecondAccount(t *testing.T) {
+	for name, sendRequest := range map[string]func(f *fixture, token string) *korvelv1.Response{
+		"revocation": func(f *fixture, token string) *korvelv1.Response {
+			return f.revokeLaptop(&korvelv1.RevokeRequest{SignIn: buildSignIn(token, korvelv1.SignIn_REVOKE, f.laptop)}, 0)
+		},
+		"link": func(f *fixture, token string) *korvelv1.Response {
+			tablet := newTestDevice()
+			keyPackage := mustSucceed(virtualclient.CreateJoinRequest(tablet.privateKey)).KeyPackage
+			link := &korvelv1.RequestLinkRequest{SignIn: buildSignIn(token, korvelv1.SignIn_LINK, tablet), KeyPackage: keyPackage.Marshal()}
+			response := f.callAsUser(testUser, tablet, &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: link}})
+			if response.GetError() == nil {
+				f.commitInner(f.phone, f.phone.buildCommit(virtualclient.InnerChange{Add: keyPackage}), 0)
+			}
+			return response
+		},
+	} {
+		for _, losesKeys := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " with lost keys ", losesKeys), func(t *testing.T) {
+				runWithAccountShards(t, directoryShardCount, func(f *fixture) {
+					subject, newName := f.findName("subject", accountShard), f.findName("renamed", accountShard)
+					f.verifier.providerChangeCount = 1
+					f.cluster.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
+						if losesKeys && method == saveDirectoryKeys.Method {
+							return shardtest.DropRequest
+						}
+						return shardtest.NoFault
+					})
+					if refusal := sendRequest(f, testUser+"="+subject).GetError(); refusal != nil {
+						requireEqual(f, "the request's code", refusal.Code, korvelv1.Error_UNAVAILABLE)
+					}
+					entry := mustSucceed(f.cluster.Service(accountShard).(*service).readDirectoryEntry(testUser))
+					isBound := bytes.Equal(entry.Binding.SubjectDigest, account.ComputeSubjectDigest("", subject))
+					requireEqual(f, "the account is bound, or the keys are lost", isBound || losesKeys, true)
+					f.cluster.SetAvailable(accountShard, false)
+					f.cluster.SetInterceptor(nil)
+					requireEqual(f, "the subject has two accounts", isBound && f.enrolSubject(newName, subject) == 0, false)
+				})
+			})
+		}
+	}
 }
 
 func TestNewLeaderPublishesTheKeysOfExistingAccounts(t *testing.T) {

@@ -119,6 +119,8 @@ func advanceClock(duration time.Duration) {
 type plainTokenVerifier struct {
 	organization string
 	notBefore    time.Time
+	// providerChangeCount raises the binding version from 1.
+	providerChangeCount uint64
 }
 
 func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*signin.Identity, error) {
@@ -128,7 +130,8 @@ func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*sign
 	}
 	user, subject, _ := strings.Cut(user, "=")
 	return &signin.Identity{
-		User: user, Subject: cmp.Or(subject, user), BindingVersion: 1, Nonce: nonce, Organization: v.organization, NotBefore: v.notBefore,
+		User: user, Subject: cmp.Or(subject, user), BindingVersion: 1 + v.providerChangeCount,
+		Nonce: nonce, Organization: v.organization, NotBefore: v.notBefore,
 	}, nil
 }
 

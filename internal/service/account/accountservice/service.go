@@ -174,7 +174,7 @@ func (s *service) ObserveApplied(results []any) {
 		for _, change := range result.(*account.Result).Changes {
 			if user, binding := change.User, change.Account.Binding; change.IsRebound { // A revocation must not wait for this.
 				go s.retryUntilSuccess(leader.ctx, "publish directory keys", func() error {
-					return s.publishAccountKeys(leader.ctx, user, binding)
+					return s.publishKeys(leader.ctx, account.ListAccountKeys(user, binding))
 				})
 			}
 			if change.HasRevocation {

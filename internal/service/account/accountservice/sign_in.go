@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -58,13 +59,19 @@ func (c deviceCall) verifySignIn(
 		if isRenamed {
 			go c.claimNameInBackground(verified)
 		}
-		return verified, nil // They never wait for another shard, and Apply or verifyOwner checks the binding.
+		ctx, cancel := context.WithTimeout(c.ctx, subjectPublicationTimeout)
+		defer cancel()
+		verified.IsSubjectUnpublished = !account.IsOwner(entry, verified, true) || c.publishSubject(ctx, entry, verified) != nil
+		return verified, nil // They need no other shard, and Apply or verifyOwner checks the binding.
+	} else if !isOwner {
+		return verified, c.checkOwnAccount(verified, action)
 	} else if isRenamed {
-		return verified, c.claimName(c.ctx, verified)
-	} else if isOwner {
-		return verified, nil
+		err = c.claimName(c.ctx, verified)
 	}
-	return verified, c.checkOwnAccount(verified, action)
+	if err == nil {
+		err = c.publishSubject(c.ctx, entry, verified)
+	}
+	return verified, err
 }
 
 func buildVerifiedSignIn(identity *signin.Identity) *servicepb.VerifiedSignIn {
@@ -143,6 +150,11 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 		}
 		return refusal
 	}
+	if listsUser(entries, user) {
+		if err := c.publishSubject(c.ctx, nil, signIn); err != nil {
+			return err
+		}
+	}
 	if action == korvelv1.SignIn_LINK {
 		return nil
 	}
@@ -151,7 +163,7 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 		calls.Go(func() error {
 			return c.requestReservation(&servicepb.Binding{SubjectDigest: signIn.Binding.SubjectDigest, Name: user})
 		})
-		calls.Go(func() error { return c.publishAccountKeys(c.ctx, user, signIn.Binding) })
+		calls.Go(func() error { return c.publishKeys(c.ctx, account.ListAccountKeys(user, signIn.Binding)) })
 		if err := calls.Wait(); err != nil {
 			return err
 		}
