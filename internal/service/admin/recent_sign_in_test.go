@@ -25,6 +25,7 @@ func newAgedContext(t *testing.T, age time.Duration) context.Context {
 func enrolRevocationTarget(t *testing.T, user string) *korvelv1.RevokeDeviceRequest {
 	laptop, err := shared.StartDevice(newTestContext(t), engine.Enrol, shared.BuildConfig(user, "laptop"))
 	requireNoError(t, err)
+	laptop.Disconnect() // A connected device confirms its erasure at once.
 	return &korvelv1.RevokeDeviceRequest{User: user, DeviceKey: new(laptop.ID())[:]}
 }
 
