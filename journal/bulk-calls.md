@@ -8,6 +8,9 @@ on a link of 50 ms and 50 Mbit/s, and every request was counted by its kind. `Te
 
 I expected the limit of 128 parallel calls to be the cause, since raising it had gained 40% in a prototype. **Most of the time was bytes that the device did not need.**
 
+On real processes, in one run each at a load average of 100 to 300, `Recover` fell from 11.7 to 3.6 s, the rejoin from 13.8 to 9.3 s, and the cold phone from 9.8 to 5.9 s. The phone's runs were checked.
+The rejoin's 3 s beyond its virtual time were not profiled.
+
 ## Recover
 
 | Change, each in addition | Time | Requests for a group | Downloaded |
@@ -50,7 +53,7 @@ The bound on bytes hardly shortened the queue. I infer that the mean size of eig
 
 ## A cold phone
 
-A reduced `phones.toml` has one sibling in 3,000 groups, at 120 ms and 8 Mbit/s. It heard done after 1.5 s, and then read 2,500 colleagues' commits at the link's rate. Each repeats the same Replacement.
+A reduced `phones.toml` has 2,000 users with 30 messages a second (5,000 with 300 on real processes), and one sibling in 3,000 groups, at 120 ms and 8 Mbit/s. It heard done after 1.5 s, and then read 2,500 colleagues' commits at the link's rate. Each repeats the same Replacement.
 
 | Option | Every group usable |
 |---|---|

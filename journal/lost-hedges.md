@@ -35,4 +35,8 @@ A request takes 80 ms, and the last tenth of the groups waits 713 ms for its com
 commits lose to the sibling. So the bound is that process's CPU time. Delaying the invitations for small groups would save that work, but gained nothing in a prototype, and costs a term wherever the sibling is slow.
 
 **A wrong guess.** Acknowledgements had taken 450 to 550 ms in another run, and I suspected the archive's syncs and [confirmations](archive-confirmation.md). Here they took 119 ms at the median, 21 after the seal.
-Writing a chunk took 2.4 ms, confirming it 1.2 ms, and the checkpoint's entry 6.9 ms. I could not reproduce the delay.
+Writing a chunk took 2.4 ms, confirming it 1.2 ms, and the checkpoint's entry 6.9 ms.
+
+The same run at a load average of 100 to 300 got 5 cores instead of 13, and a directory's sync took 37 ms instead of 0.4. It had no violation, but **531 calls timed out, and revocations took 4.5 s (3,000 groups) and up to 10 s (150)**.
+Its acknowledgements followed the seal by 1.2 s: the checkpoint's entry took 372 ms, the chunk 129 and its confirmation 47, and another entry then records the result. So a slow disk delays an acknowledgement by about 30 syncs.
+The seal's entry could also be the checkpoint, which would save one of those entries. That was not tried.
