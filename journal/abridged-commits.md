@@ -68,7 +68,8 @@ One commit without the second signature sent 3.2 GB among 5,000 members. So did 
 | A Merkle path from each ciphertext to the signature, as evidence of a malformed commit | Not needed. I had assumed that the complete form protects an honest committer from a lying gateway. No signature covers its confirmation tag, so it never did |
 | Judge the abridged form, and fetch only if the own ciphertext is absent | Chosen |
 
-Among 400 members, the thief's commit and its repair add 5.4 KB for each device instead of 38 KB.
+Among 400 members, the thief's commit and its repair add 5.4 KB for each device instead of 38 KB. Among 5,000 in a blank tree, two thieves' commits, the refreshes and the repairs
+sent 180 MB in one run, where one such commit had sent 3,175.
 
 Two more ways had the same effect. The limit on ciphertexts was on their sum, so one for a parent node, which every member gets, could hold all the padding. And an event carried commits
 up to 512 KiB, which the limit of 10,000 members had outgrown. A thief can still send every member a message of 256 KiB, within its quota.
