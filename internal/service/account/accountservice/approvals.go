@@ -17,6 +17,9 @@ import (
 // maxApprovalRows keeps a list within the timeout of one call.
 const maxApprovalRows = 25_000
 
+// approvalsPerProposal bounds the approvals that precede any other command. One costs a fraction of a revocation.
+const approvalsPerProposal = 256
+
 var approveBatch = servicepb.NewStub[accountpb.ApprovalBatch, korvelv1.ApproveRecoveriesResponse](servicepb.FirstServiceMethod + 44)
 
 // approveRecoveries checks each row, and sends the valid ones to their accounts. See journal/recovery-approval.md.
@@ -100,7 +103,7 @@ func (s *service) approveBatch(ctx context.Context, batch *accountpb.ApprovalBat
 		return nil, err
 	}
 	reply := &korvelv1.ApproveRecoveriesResponse{}
-	for approvals := range slices.Chunk(batch.Approvals, maxJobProposals) {
+	for approvals := range slices.Chunk(batch.Approvals, approvalsPerProposal) {
 		var commands []*accountpb.Command
 		for _, approval := range approvals {
 			body := &accountpb.ApproveRecovery{KeyFingerprint: approval.KeyFingerprint, IsListed: true}

@@ -20,7 +20,7 @@ const (
 	// requestCost is added for each user.
 	requestCost     = 2
 	maxJobReads     = 2
-	maxJobProposals = 256
+	maxJobProposals = 64
 )
 
 // jobScheduler bounds the work that the revocations of jobs have in flight on one leader, so that any other revocation

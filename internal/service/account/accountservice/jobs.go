@@ -21,7 +21,7 @@ import (
 
 const (
 	// devicesPerBatch bounds the commands of one job that precede any other command in an account shard's log.
-	devicesPerBatch = 256
+	devicesPerBatch = 64
 	// jobCheckInterval is the time between two passes over the batches that are not acknowledged.
 	jobCheckInterval = time.Second
 )
