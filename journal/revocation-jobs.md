@@ -49,3 +49,33 @@ The signed grant of that entry is deleted.
 | A user's second device refreshes before it is revoked too | The list is sorted by user, and a batch ends between users |
 | A surviving phone is switched off | The default eviction after 10 minutes misses the target. A job evicts after 2 minutes, unless a Replacement is uploaded |
 | Polling the progress slows the job | The counts read one or two rows a device. The reasons read every pending leaf, so they are on request |
+
+## Measurements
+
+Three nodes shared one busy machine of 32 cores. The derived population had 52,000 users with two devices and 30 groups each, and no device was connected. The file named
+80,000 devices of 50,000 users, half of them in upper case, which needs the name index of every shard. Five other devices were revoked by the command, 3 s apart. Each row is one run, and includes those above it.
+
+| Build | Load average | The command ends | The other revocations | Core-seconds of a node |
+|---|---|---|---|---|
+| The client's loop, against the new nodes | 57 | 29,075 devices in 40 s, then interrupted | 0.4 to 0.5 s | 215 |
+| Job; batches of 4,096 groups; each eviction proposed at once | 89 | 98 s | 5.6 to 10.4 s, of three | 500 |
+| Batches of 512 groups; evictions [wait for their group's turn](incident-commits.md) | 50 | 54 s | 1.8 to 7.2 s | 305 |
+| Reasons for at most 3 s; one node killed | 67 | 38 s | 1.5 to 4.9 s | 260 |
+| 64 revocations in a batch instead of 256; no fault | 27 | 30 s | 0.7 to 3.4 s | 225 |
+
+The loads differ, so the last two steps are not separated from the noise. The loop would have taken about 110 s. It delayed other thefts less than the job does, because its 32 calls never filled a queue.
+
+## Wrong guesses
+
+- **A seal does not cost 15 µs a leaf.** With cold rows it took about 50, three quarters of that in one point read of the member. Eight batches of 4,096 then exceeded the 5 s timeout of a call, and were repeated: 260 times in the first run.
+  At that cost 7.5 million leaves need 1,100 core-seconds on three replicas, and 23 s on each of 16 shards. That is within the target only with about 20 free cores, so one machine would probably miss it. No run had that many leaves.
+- **A revocation costs about 230 µs**, not 60. Two thirds are the scans that delete the user's KeyPackages and catch-up rows.
+- **"The theft waits for one batch" holds for each call.** The command makes about ten in sequence, and each asks every account shard whether the administrator is deactivated.
+- **Reasons on request were not enough.** For 1.5 million pending leaves they exceeded the command's timeout, and the progress stood still for 24 s.
+- **The storing shard first computed the progress.** Its calls to an unavailable shard then used up the timeout of the call to itself. The receiving node now does it.
+- **The signature first covered only the resolved keys**, which a gateway had supplied. See [bound-tokens.md](bound-tokens.md).
+- A job's seal was first not cut at 1,024 groups.
+
+## Left open
+
+While 900,000 leaves waited for eviction in groups with no member online, their repetition every 8 s took about two cores of each node.
