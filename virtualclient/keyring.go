@@ -68,6 +68,7 @@ func NewKeyring(outerConfig *mls.Config) *Keyring {
 // Clone returns an independent copy of the keyring, none of which counts as saved.
 func (k *Keyring) Clone() *Keyring {
 	copied := NewKeyring(k.config)
+	copied.identitySeeds.Store(k.identitySeeds.Load())
 	for _, epoch := range k.Epochs() {
 		copied.AddEpoch(epoch.clone())
 	}

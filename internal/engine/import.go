@@ -17,6 +17,8 @@ type ImportedAccount struct {
 	Hello      *korvelv1.Hello
 	Creation   *virtualclient.Transition
 	Credential []byte
+	// EscrowSeed is the private half of the escrow key of Credential, or nil if that is its signing key.
+	EscrowSeed []byte
 	// Uploads holds the bodies of the records that follow the creation in the account's log.
 	Uploads           [][]byte
 	UsedOperations    []*virtualclient.Operation
@@ -32,6 +34,7 @@ func Import(config Config, source ImportedAccount) (*Device, error) {
 	d := newDevice(config, &storepb.Account{
 		FormatVersion: persist.StoreFormatVersion, User: config.User, DeviceName: config.Name, DeviceKeySeed: source.DeviceKey.Seed(),
 		Sequence: uint64(1 + len(source.Uploads)), MembershipVersion: source.MembershipVersion,
+		RetiredSigningSeeds: source.EscrowSeed,
 	})
 	if err := d.account.ApplyHello(source.Hello); err != nil {
 		return nil, err

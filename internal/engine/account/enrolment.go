@@ -90,6 +90,7 @@ func (a *Account) ImportCreation(
 	creation *virtualclient.Transition, identity []byte, uploads [][]byte, usedOperations []*virtualclient.Operation,
 ) error {
 	return a.update(func() error {
+		a.keyring.SetIdentitySeeds(a.stored.RetiredSigningSeeds)
 		record := &korvelv1.AccountRecord{Credential: identity}
 		if err := a.adoptTransition(creation, record); err != nil {
 			return err

@@ -36,7 +36,7 @@ func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	}
 	if len(source.Devices) > 1 { // As after links, the credential has the escrow key.
 		for _, device := range source.Devices {
-			snapshot.devices[string(device.Key)] = &accountpb.DeviceRow{EscrowKey: source.Credential.SigningKey}
+			snapshot.devices[string(device.Key)] = &accountpb.DeviceRow{EscrowKey: source.Credential.EscrowKey}
 		}
 	}
 	if err := a.issueCredential(snapshot, creation, source.Credential); err != nil {

@@ -82,6 +82,9 @@ type virtualClient struct {
 	encodedLeaf []byte
 	leafKeys    mls.LeafSecrets
 	firstDevice ed25519.PublicKey
+	escrowKey   []byte
+	// escrowSeed is nil if escrowKey is the signing key of epoch.
+	escrowSeed []byte
 }
 
 func (p *Population) deriveClient(user int) (*virtualClient, error) {
@@ -95,11 +98,14 @@ func (p *Population) deriveClient(user int) (*virtualClient, error) {
 	}
 	c := &virtualClient{
 		name: p.plan.FormatUserName(user), keyring: virtualclient.NewKeyring(nil), epoch: creation.Epoch,
-		firstDevice: inner.leafKeys[0].SignatureKey.Public,
+		firstDevice: inner.leafKeys[0].SignatureKey.Public, escrowKey: creation.Epoch.SigningPublicKey(),
 	}
 	claims := credential.Credential{User: c.name, Epoch: 1, EpochID: c.epoch.ID(), SigningKey: c.epoch.SigningPublicKey()}
-	if p.plan.Users[user].DeviceCount > 1 { // The credential of a link has one.
-		claims.EscrowKey = claims.SigningKey
+	if p.plan.Users[user].DeviceCount > 1 { // After a link, the escrow key is that of an earlier epoch.
+		c.escrowSeed = p.deriveSecret("escrow key", user)
+		c.escrowKey = suite.DeriveSigningKey(c.escrowSeed).Public
+		c.keyring.SetIdentitySeeds(c.escrowSeed)
+		claims.EscrowKey = c.escrowKey
 	}
 	issued, err := p.issuer.Issue(claims)
 	if err != nil {
@@ -164,7 +170,7 @@ func (a *Account) ImportDevice(offset int, config engine.Config) (*engine.Device
 	p := a.population
 	source := engine.ImportedAccount{
 		DeviceKey: a.inner.deviceKeys[offset], Hello: p.hello, Creation: creation, Credential: a.epoch.Credential(),
-		MembershipVersion: uint64(p.plan.Users[a.user].GroupCount),
+		MembershipVersion: uint64(p.plan.Users[a.user].GroupCount), EscrowSeed: a.escrowSeed,
 	}
 	for _, batch := range a.batches {
 		source.Uploads = append(source.Uploads, batch.Upload)

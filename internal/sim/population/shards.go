@@ -203,7 +203,7 @@ func (b *shardBuilder) describeAccount(user int) (*account.Import, error) {
 		LeafGenerationCount: b.countGenerations(user),
 		SignIn:              &servicepb.VerifiedSignIn{Binding: binding, Organization: b.plan.GetOrganization(user).FormatName()},
 		Credential: &korvelv1.CredentialRequest{
-			EpochId: a.epoch.ID(), SigningKey: a.epoch.SigningPublicKey(), EscrowKey: a.epoch.SigningPublicKey(),
+			EpochId: a.epoch.ID(), SigningKey: a.epoch.SigningPublicKey(), EscrowKey: a.escrowKey,
 		},
 	}
 	for offset, keys := range a.inner.leafKeys {
