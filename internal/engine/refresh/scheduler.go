@@ -15,6 +15,9 @@ const (
 	memberTakeoverFactor = 10
 	// jobTakeoverFactor replaces it for a revocation job, whose offers a group may collect for 20 s.
 	jobTakeoverFactor = 20
+	// The last few groups add little work, and an invitation's term can last seconds. The reporter therefore takes them
+	// over after Config.TakeoverTimeout / tailTakeoverDivisor without progress. See journal/lost-hedges.md.
+	tailTakeoverDivisor = 4
 	// minTimerInterval bounds the rate of TimerFired, which visits every attempt.
 	minTimerInterval = 20 * time.Millisecond
 )
@@ -156,6 +159,8 @@ func (s *Scheduler) takeOverIfStalled() {
 	timeout := memberTakeoverFactor * s.Config.TakeoverTimeout
 	if s.isJob {
 		timeout = jobTakeoverFactor * s.Config.TakeoverTimeout
+	} else if s.hedgeCount == s.ownCount && len(s.leaves) <= windowSizes[windowUnsent] {
+		timeout = s.Config.TakeoverTimeout / tailTakeoverDivisor
 	}
 	if awaitsMembers && s.hasExpired(s.progressTime.Add(timeout)) {
 		s.hasTakenOver, s.isQueueOutdated = true, true
