@@ -124,6 +124,74 @@ The two thieves in 3,000 groups, whose siblings were stale, were done after 2.1 
 The question: do the defaults carry the whole of `workloads/peak.toml`, with messages of up to 8 KB, all kinds of siblings, a killed leader and two partitions, now that the nodes also isolate organizations,
 wrap messages in sealed groups and back every entry up? On one machine the fault test saturates the generator, so it cannot separate the service's limits from the simulator's. A copy at a hundredth of the size passed there.
 
+One checked run at 7160b8e6, with default settings, on 115 virtual machines for 216 core-hours. The push delay was still 150 ms. The layout was the second run's, with MinIO on four machines of its own and without parity.
+Node 2 was killed from second 200 to 220, and cut off from 249 to 265. A zone of 3 data nodes and 10 gateways was cut off from 279 to 300. The revocation that the kill should have interrupted was reported only at second 240.
+
+**It failed.** 25,976 of 13.8 million calls failed, and two stolen devices reported a gap at their lockout (P7). All 359 revocations were done, the slowest with an online sibling in 10.5 s.
+[Performance](../docs/performance.md#peak-traffic) has their times. The service took 73 cores and sent 3.2 GB/s.
+
+The sources below are each worker's measurements, each node's metrics every 15 s, and `/proc/stat` every 2 s. We recorded neither TCP's counters nor why a connection ended, and that leaves the first cause open.
+
+| Acknowledgement in the median second, ms: p50; p99 | Seconds 10-170 | 170-200 | 200-240 | 250-278 | 280-300 | 305-340 |
+|---|---|---|---|---|---|---|
+| The probe | 59; 348 | 52; 270 | 67; 18,087 | 44; 212 | 157; 1,359 | 147; 22,020 |
+| The median of 18 small workers: the first organization, 1,740 connections each | 69; 737 | 61; 540 | 69; 20,447 | 47; 335 | 188; 2,359 | 143; 26,214 |
+| The median of 36 large workers: the other nine, 7,970 connections each | 61; 1,114 | 59; 1,818 | 73; 21,495 | 47; 294 | **5,505; 60,002** | **5,505; 39,845** |
+| All devices together | 63; 2,031 | 63; 7,208 | 86; 32,505 | 49; 31,195 | 4,980; 60,817 | 4,718; 40,894 |
+
+### Ranked causes
+**1. After the cut, devices on the large workers kept losing their connections.** This is the median of 5 s, and probably the 12,802 failed calls outside the starved worker.
+
+- All 36 large workers had it, and none of the 18 small ones, although both use mostly the same gateways and all shards. Over the run, 4.1% of the large workers' sends had an unknown outcome and 0.35% of the small ones'. So had 2.6% and 0.36% of their authentications. The small workers had one failed call.
+- The time was not spent in the service's queues at first. Around second 293 the gateways answered a send in 254 ms on average and held 37 MB of requests, while the large workers' median was 5 to 9 s.
+- Gateways answered about 22,000 requests of any kind with `OUTCOME_UNKNOWN`. So about 470,000 of the 495,001 unknown outcomes arose in the client: a connection ended, or the call did. The workload's own reconnections interrupted 61,000 calls.
+- From second 279 to 340 the gateways admitted 535,000 handshakes, where the zone's 113,000 devices needed 226,000 to leave and return. They still admitted 8,000 a second at the end. Their unread output grew from 42 MB to 1.1 GB.
+- It was not CPU time. The large workers were 29 to 38% idle, and lost 13 to 14% to the host, as before the cut. One that lost 1% had a median of 8 s, no queued jobs, and half its usual traffic in both directions.
+- It was not only the limit of connections. `RLIMIT_NOFILE` lowered that to 17,952, which left 13% spare without the zone. Seven gateways reached it and refused 227,000 connections. But the two that stayed full longest kept their connections, and had no unread output.
+
+We infer that something which the connections of one worker share stalls them: the kernel's socket memory, its ports or the machine's tunnel. Pings then time out, and the reconnections sustain the stall. The [peak run of 0.3.0](peak.md) showed the same split between
+the small and the large workers. **The service is not cleared:** the small workers are also another organization, and requests are scheduled by organization. Nor do we know that the SDK's read timeout of 2 s does not sustain it.
+
+**2. The reconnections overloaded one data node once the zone was back.** This is the p99 of 22 to 26 s that the probe and the small workers had from second 305.
+
+| Sum over the nodes, each second | Second 263 | 293 | 308 | 323 |
+|---|---|---|---|---|
+| Handshakes | 688 | 6,769 | 13,010 | 7,546 |
+| Membership queries, for users on a gateway that is not their home | 3,000 | 132,000 | 375,000 | 211,000 |
+| Reads of records that a gateway's cache lacks | 1,568 | 9,944 | 28,384 | 45,418 |
+| Catch-up, MB | 27 | 238 | 373 | 564 |
+| Sends that gateways answered | 40,337 | 33,829 | 46,811 | 49,274 |
+| Cores of the data nodes | 29 | 33 | 44 | 40 |
+
+- The stores' cache misses rose fourfold, and the data nodes' idle time fell from 36% to 17%. Node 7 had needed a core more than the others throughout, for a reason that we did not find, and then lost up to 25% to its host.
+  It was congested 95 to 99% of the time from second 300 to 345, and applied 12,000 commands a second at worst, of 17,000. Node 3, which has the same shards, was congested for 98% and then 43%.
+- No node judged itself slow, as designed, since load does not lower a speed. So no leadership moved, and the backlog drained only when the traffic ended.
+- The 14.4 million membership queries are the groups of about 96,000 users. A device dials gateways that are not its homes after two failed rounds, and a refusal at the limit of connections counts as a failure.
+- Retransmission was small: the gateways answered 42,600 sends a second from the cut on, of 40,000 offered. Catch-up was 25 GB in that minute, a quarter of the bytes to devices. Refreshes were 12.5 GB.
+
+**3. A slow disk on one of the two remaining replicas.** This is the p99 of 18 to 21 s from second 200 to 240, and the kill alone did not cause it. Node 5's syncs went from 0.6 ms to 23 ms at about second 185 and to 70 ms from 200 to 215, with 35% of I/O wait.
+We infer that the host stalled its disk. It gave its leaderships away at second 188, and the probe noticed nothing. Node 2 has the same shards, so after the kill their quorum needed that disk. Node 8, which led most of them, applied 4,000 commands a second of 16,500.
+The gateways queued 800 MB of requests, and the probe was normal at about second 240. **Such a shard writes too little for each sync:** at 12 syncs a second, that was 330 commands for each. We did not find which window bounds it.
+The later partition of node 2 alone left the probe's p99 at 0.2 s in the median second.
+
+**4. One starved worker.** Its host withheld 69% of its CPU time from second 200 to 278. It had 13,173 failed calls, and is the whole p99 of 31 s from second 250 to 278, when the median worker's was 0.3 s.
+
+**5. Starved gateways before any fault.** Gateways judged their links slow nine times before second 200, each after losing 35 to 56% of their CPU time, which their tunnels need too. Each then moved nearly all of its devices, up to 12,000.
+Four did so between seconds 157 and 168, while a fifth was still almost empty. With those moves came 304,000 handshakes, 342,000 refused moves and 37 GB of catch-up before second 200, and the large workers' p99 of 1 to 2 s.
+The rise of all devices' p99 to 7 s from second 170 is mostly one large worker, which lost 40% of its CPU time and had a median of 4.6 s. So withheld CPU time explains the tail before the faults and half of the failed calls, and not the missing recovery.
+
+**6. Refreshes cost bytes, and caused none of the above.** They were 158 of the 800 GB to devices, and 138 GB of them came before second 200, at 0.75 GB/s. Messages were 518 GB, catch-up 65 and other commits 56. No data node's link had a wait in any sample.
+A further 309,426 sends, 2.3%, were refused with `DUPLICATE_GENERATION` and took another round trip.
+
+### Other errors
+- **268 commits got `TOO_LARGE`,** all on the 12 workers that ran thieves. A simulated thief first omits the abridged signature, and repeats the commit with it after that refusal. We infer that these are all of them: the counters do not name the device.
+- **306 "account background step failed"** were all waits for a group shard's ledger, from second 520 on. MinIO's disks had filled up at about second 510, after the measured phase.
+- **One "the last object of the backup is damaged",** at second 253, from the new leader of `group-1`. MinIO listed the object, and the read found it missing or corrupt. The line does not say which. The old leader had been cut off 4 s before, so we infer
+  that its last write was incomplete in MinIO. The writer interrupted the backup's log, as designed. The metrics show no snapshot of that size from those replicas before second 360.
+
 ## What stands in the way
-No speed work has followed yet. A large revocation takes 4.6 times its limit, and half of that is the wait for the last committers. Machines that get a quarter to a half of their CPU time also fail every run on such hosts, so a peak without a failed call needs
-spare workers, or the simulator must move devices away from a starved one.
+1. Find cause 1. Count the ends of connections by cause on each worker, record `/proc/net/sockstat` and `/proc/net/netstat`, and give one other organization small workers too. That separates the machine from the organization. Raise the gateways' limit of open files.
+2. Keep displaced devices on their homes, and let a data node serve writes before membership queries and catch-up. Cause 2 would follow any reconnection of that size.
+3. Let a shard write more for each sync when a disk is slow. Virtual time can show that: one replica down, and syncs of 70 ms on another.
+4. A machine that gets under half of its CPU time has failed each of the three runs. A peak without a failed call needs spare workers, or the simulator must move devices away from a starved one.
+5. A large revocation took 7 times its limit at the median. Half of that is still the wait for the last committers: 4 to 5 s in the three slowest, each in a group of 5,000.
