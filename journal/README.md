@@ -22,6 +22,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [refresh-join](refresh-join.md): A sibling that a thief has desynchronized joins at the refresh.
 - [recall](recall.md): Hundreds of revocations that share their groups.
 - [revocation-jobs](revocation-jobs.md): 80,000 devices as one replicated job.
+- [incident-commits](incident-commits.md): A group collects a job's Replacements and evictions for one commit.
 - [revocation-latency](revocation-latency.md): What a revocation costs other users' latency.
 
 ## Eviction and repair
