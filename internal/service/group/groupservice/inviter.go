@@ -1,6 +1,7 @@
 package groupservice
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -65,7 +66,8 @@ const maxUnattendedJobOffers = 8
 
 func (c *call) reportUnattended(offers []*group.Offer) {
 	jobOfferCount := 0
-	for _, offer := range offers {
+	for _, index := range rand.Perm(len(offers)) { // The same siblings might fail again.
+		offer := offers[index]
 		if offer.IsJob {
 			jobOfferCount++
 		}
