@@ -171,7 +171,8 @@ the small and the large workers. **The service is not cleared:** the small worke
 
 **3. A slow disk on one of the two remaining replicas.** This is the p99 of 18 to 21 s from second 200 to 240, and the kill alone did not cause it. Node 5's syncs went from 0.6 ms to 23 ms at about second 185 and to 70 ms from 200 to 215, with 35% of I/O wait.
 We infer that the host stalled its disk. It gave its leaderships away at second 188, and the probe noticed nothing. Node 2 has the same shards, so after the kill their quorum needed that disk. Node 8, which led most of them, applied 4,000 commands a second of 16,500.
-The gateways queued 800 MB of requests, and the probe was normal at about second 240. **Such a shard writes too little for each sync:** at 12 syncs a second, that was 330 commands for each. We did not find which window bounds it.
+The gateways queued 800 MB of requests, and the probe was normal at about second 240. At 12 syncs a second, that was 330 commands for each.
+We first blamed the gateways' request windows, whose target is 150 ms. But at their minimum, 30 gateways still have about 4,000 messages in flight to six shards, which limits them that much only at a latency of 1 s. The host may have limited the disk's bandwidth instead. We recorded no disk counters.
 The later partition of node 2 alone left the probe's p99 at 0.2 s in the median second.
 
 **4. One starved worker.** Its host withheld 69% of its CPU time from second 200 to 278. It had 13,173 failed calls, and is the whole p99 of 31 s from second 250 to 278, when the median worker's was 0.3 s.
@@ -192,6 +193,6 @@ A further 309,426 sends, 2.3%, were refused with `DUPLICATE_GENERATION` and took
 ## What stands in the way
 1. Find cause 1. Count the ends of connections by cause on each worker, record `/proc/net/sockstat` and `/proc/net/netstat`, and give one other organization small workers too. That separates the machine from the organization. Raise the gateways' limit of open files.
 2. Keep displaced devices on their homes, and let a data node serve writes before membership queries and catch-up. Cause 2 would follow any reconnection of that size.
-3. Let a shard write more for each sync when a disk is slow. Virtual time can show that: one replica down, and syncs of 70 ms on another.
+3. Find out whether syncs of 70 ms alone limit a shard. Virtual time can show that, with one replica down and a slow disk on another. If they do not, cause 3 was the disk's bandwidth.
 4. A machine that gets under half of its CPU time has failed each of the three runs. A peak without a failed call needs spare workers, or the simulator must move devices away from a starved one.
 5. A large revocation took 7 times its limit at the median. Half of that is still the wait for the last committers: 4 to 5 s in the three slowest, each in a group of 5,000.
