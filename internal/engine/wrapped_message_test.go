@@ -30,10 +30,18 @@ func createWrappingGroup(h *harness, members ...*fixture.Device) *wrappingGroup 
 }
 
 // sealGroup returns once a message has been wrapped.
-func (g *wrappingGroup) sealGroup() {
+func (g *wrappingGroup) sealGroup() { g.revokeLaptop(g.linkLaptop(), func(*korvelv1.Record) {}) }
+
+// linkLaptop returns the only connected device of stalePhone's user.
+func (g *wrappingGroup) linkLaptop() *fixture.Device {
 	g.requireSuccess(g.stalePhone.UpdateLeaf(g.ctx, g.id)) // The report of its Welcome may be late.
 	laptop := g.linkDevice(g.stalePhone)
 	g.stalePhone.Disconnect()
+	return laptop
+}
+
+// revokeLaptop returns once a message has been wrapped. observeRecord gets each record that sender receives.
+func (g *wrappingGroup) revokeLaptop(laptop *fixture.Device, observeRecord func(*korvelv1.Record)) {
 	g.senderProxy.observeRequest.Store(new(func(request *korvelv1.Request) {
 		if send := request.GetSend(); send != nil {
 			send.CanWrap = true
@@ -41,6 +49,7 @@ func (g *wrappingGroup) sealGroup() {
 	}))
 	var isWrapped atomic.Bool
 	g.senderProxy.setRecordEditor(func(record *korvelv1.Record) {
+		observeRecord(record)
 		if wrap.Parse(record.Body) != nil {
 			isWrapped.Store(true)
 		}
@@ -134,6 +143,57 @@ func TestUnusableWrapTableIsAGapAndAnUnavailableOneIsNot(t *testing.T) {
 	h.requireSuccess(g.stalePhone.UpdateLeaf(h.ctx, g.id))
 	g.sendText()
 	h.receiveEvent(damaged, engine.EventMessage)
+}
+
+// A group can be sealed before the gateway of the revoked device has ended its session.
+func TestWrappedMessageThatOvertakesTheLockoutIsNotAGap(t *testing.T) {
+	h := newHarness(t)
+	g, delayingProxy := createWrappingGroup(h), h.startProxy()
+	laptop := g.linkLaptop()
+	h.requireNoError(laptop.Close())
+	var gapCount atomic.Int32
+	// The copy has the same device key, and does not learn of the revocation from a call of its own.
+	stolen := h.startDevice(openDevice, laptop.User(), withStore(h.copyStore(laptop.Config.Store)), delayingProxy.configureDevice,
+		func(config *engine.Config) {
+			config.HandleEvent = func(event engine.Event) {
+				if event.Kind == engine.EventGap && event.Sequence > 1 { // The first gap precedes the link.
+					gapCount.Add(1)
+				}
+			}
+		})
+	laptop = h.reopenDevice(laptop, laptop.Config.Store)
+	h.requireNoError(stolen.Sync(h.ctx))
+	h.requireNoError(stolen.SyncGroup(h.ctx, g.id))
+
+	// The proxy replaces the end of the session with pushes of the records up to the first wrapped one.
+	var records []*korvelv1.Record
+	isSealed := make(chan struct{})
+	delayingProxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, end := range frame.SessionEnds {
+			select {
+			case <-isSealed:
+			case <-h.ctx.Done():
+				return
+			}
+			for _, record := range records {
+				frame.GroupUpdates = append(frame.GroupUpdates, &korvelv1.GroupUpdate{
+					GroupId: g.id[:], HeadSequence: record.Sequence, Records: []*korvelv1.Record{record}, SessionIds: []uint32{end.SessionId},
+				})
+			}
+		}
+		frame.SessionEnds, frame.AccountUpdates = nil, nil
+	})
+	g.revokeLaptop(laptop, func(record *korvelv1.Record) { records = append(records, record.CloneVT()) })
+	g.senderProxy.setFrameEditor(nil)
+	close(isSealed)
+
+	h.waitUntil("the stolen device stops or reports a gap", func() bool { return stolen.Err() != nil || gapCount.Load() > 0 })
+	if count := gapCount.Load(); count > 0 {
+		t.Fatalf("the revoked device reported %d gaps, expected none", count)
+	}
+	h.requireErrorIs(stolen.Err(), engine.ErrRevoked)
+	g.stalePhone.Connect()
+	h.requireTexts(g.stalePhone, g.id, g.texts...)
 }
 
 func TestLinkOfAnOlderSDKWaitsUntilNoGroupWraps(t *testing.T) {

@@ -28,8 +28,9 @@ type Dependencies struct {
 	Logger  *slog.Logger
 }
 
-// Account is the part of an account.Account that holds the user's escrow keys.
+// Account is the part of an account.Account that syncs it and holds the user's escrow keys.
 type Account interface {
+	Sync(context.Context) error
 	SyncEscrowKeys(context.Context) error
 	GetSigningKeys() []mls.KeyPair
 }

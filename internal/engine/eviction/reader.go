@@ -312,6 +312,11 @@ func (r *exportedKeyReader) unwrapMessage(ctx context.Context, record *korvelv1.
 			}
 		}
 		r.wrapTable = r.escrow.replica.OpenWrapTable(sequence, source, nil)
+		if r.wrapTable.ExcludesDevice(record) {
+			if err := r.escrow.deps.Account.Sync(ctx); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return r.wrapTable.UnwrapRecord(record), nil
 }

@@ -115,4 +115,4 @@ func IsUnusable(err error) bool {
 var ErrLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
 
 // ErrAccountBehind asks for an account sync before a record is judged unreadable.
-var ErrAccountBehind = errors.New("device: record refers to an unknown derivation epoch")
+var ErrAccountBehind = errors.New("device: record needs an account sync")

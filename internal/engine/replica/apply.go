@@ -48,7 +48,7 @@ func (t *Transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 	case t.replica.IsDepositPending(record):
 		return ErrDepositPending
 	case record.Kind == korvelv1.Record_MESSAGE:
-		err = t.applyMessage(record)
+		err = t.applyMessage(record, isAccountCurrent)
 	case record.Kind == korvelv1.Record_COMMIT:
 		err = t.applyCommit(record, isAccountCurrent)
 	case record.Kind == korvelv1.Record_PROPOSAL:
@@ -60,8 +60,8 @@ func (t *Transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 	return err
 }
 
-func (t *Transaction) applyMessage(record *korvelv1.Record) error {
-	record, err := t.unwrapMessage(record)
+func (t *Transaction) applyMessage(record *korvelv1.Record, isAccountCurrent bool) error {
+	record, err := t.unwrapMessage(record, isAccountCurrent)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -45,6 +46,12 @@ func (t *WrapTable) FindMissingSequence(record *korvelv1.Record) uint64 {
 	return 0
 }
 
+// ExcludesDevice reports that record is wrapped and that its table t has no entry for this device. A revoked device can
+// receive such a record before its lockout, so it is a gap only after an account sync, which that device is refused.
+func (t *WrapTable) ExcludesDevice(record *korvelv1.Record) bool {
+	return t != nil && t.key == nil && wrap.Parse(record.Body) != nil
+}
+
 // UnwrapRecord returns record with its inner message. Otherwise it returns record, which then does not parse.
 func (t *WrapTable) UnwrapRecord(record *korvelv1.Record) *korvelv1.Record {
 	wrapped := wrap.Parse(record.Body)
@@ -60,12 +67,15 @@ func (t *WrapTable) UnwrapRecord(record *korvelv1.Record) *korvelv1.Record {
 	return unwrapped
 }
 
-func (t *Transaction) unwrapMessage(record *korvelv1.Record) (*korvelv1.Record, error) {
+func (t *Transaction) unwrapMessage(record *korvelv1.Record, isAccountCurrent bool) (*korvelv1.Record, error) {
 	if sequence := t.wrapTable.FindMissingSequence(record); sequence == record.Sequence {
 		t.wrapTable = t.replica.OpenWrapTable(sequence, record, t.mls.ListNodeKeys())
 		t.startLeafReport()
 	} else if sequence != 0 {
 		return nil, ErrWrapTableMissing
+	}
+	if t.wrapTable.ExcludesDevice(record) && !isAccountCurrent {
+		return nil, failure.ErrAccountBehind
 	}
 	unwrapped := t.wrapTable.UnwrapRecord(record)
 	if unwrapped != record {
