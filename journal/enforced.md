@@ -30,6 +30,21 @@ A seal has no ledger entry: a resume repeats all seals. But nobody resumes a gro
 
 My first list of shards for the checkpoints was that of the seal requests. A new leader has no request for a shard that has confirmed or refreshed, so the list is that of the memberships.
 
+## Late reports
+
+The report of a device that had revoked itself showed that revocation's status, which was acknowledged. The loss of all nodes during an outage of the archive then lost a confirmed recovery hold
+(`TestFaultReportOfASelfRevokedDeviceSucceedsWithoutTheArchive`).
+
+| Option | Result |
+|---|---|
+| The reply waits for the ledger | The sibling holds its inner group until the reply, so its refresh stalls. A job reads the status anyway. |
+| Reset the stored status | Not built. It would repeat two audit entries, of which a replay deletes one, and the metrics would count the time since the self-revocation. |
+| **List the report in the account, and hide `acknowledged` and `done` from each read** | Chosen. The sealer's `confirm_durability` names the reports that it read before it waited, so one in flight covers no later report. |
+
+Clients keep the most advanced status, so `is_reported_late` orders the statuses before and after the report. It also reveals a lost report, whose status would read as done again.
+An SDK of 0.3.0 that has seen `done` keeps it. The gauges of pending revocations do not count a late report.
+Erasure requests, deactivations and recoveries lack the bug: their replies wait for the ledger, also when repeated.
+
 ## Result
 
 With all three ledger volumes frozen and two removals waiting, 22 groups are refreshed and the laptop is refused, while `acknowledged`

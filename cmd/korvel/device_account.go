@@ -191,7 +191,7 @@ func (s *deviceSession) finishRevocation(ctx context.Context, target device.ID) 
 		})
 	})
 	if errors.Is(err, device.ErrRevocationLost) {
-		return fmt.Errorf("the device has access again: %w", err)
+		return fmt.Errorf("the device may have access again, so revoke it again: %w", err)
 	} else if err != nil && !status.GetAcknowledged() {
 		return fmt.Errorf("the revocation is recorded but not acknowledged, and some groups may still be pending: %w", err)
 	} else if err != nil {

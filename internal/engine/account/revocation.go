@@ -29,12 +29,19 @@ func (a *Account) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 	return response.GetDevices().GetDevices(), err
 }
 
-// FindRevocation returns the known status of the revocation of id, or else the service's.
+// FindRevocation returns the known status of the revocation of id, or else the service's. It trusts no known
+// acknowledgement, which may precede a late report.
 func (a *Account) FindRevocation(ctx context.Context, id credential.DeviceID) (*korvelv1.RevocationStatus, error) {
-	if status := a.getRevocationStatus(id); status != nil {
+	if status := a.getRevocationStatus(id); status != nil && !status.Acknowledged {
 		return status.CloneVT(), nil
 	}
-	return a.readRevocation(ctx, id, false)
+	status, err := a.readRevocation(ctx, id, false)
+	if status.GetIsReportedLate() { // The service may not push it, and WatchRevocation must notice its loss.
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.applyRevocationStatus(status.CloneVT())
+	}
+	return status, err
 }
 
 // SubmitRevocation sends request with the inner Remove, so that one round trip yields the new
@@ -82,6 +89,9 @@ func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 			a.doneCount = min(a.doneCount, status.RevocationCount-1)
 		}
 	}
+	if status.IsReportedLate != known.GetIsReportedLate() {
+		isNewer = status.IsReportedLate
+	}
 	if isNewer {
 		a.revocations[credential.DeviceID(status.DeviceKey)] = status
 	}
@@ -109,13 +119,13 @@ func (a *Account) readRevocation(ctx context.Context, id credential.DeviceID, is
 
 // WatchRevocation waits until id is revoked and the service reports that as done (I6). It passes
 // each status, without the pending groups, to report, which may be nil. It returns ErrRevocationLost if a
-// restore has lost the revocation.
+// restore has lost the revocation or its late report.
 func (a *Account) WatchRevocation(
 	ctx context.Context, id credential.DeviceID, report func(*korvelv1.RevocationStatus),
 ) (*korvelv1.RevocationStatus, error) {
 	// The service does not push a revocation that is done, so an unknown status is read at once.
 	pollTimer := time.NewTimer(0)
-	if a.getRevocationStatus(id).GetDone() { // A restore may have reopened it.
+	if a.getRevocationStatus(id).GetDone() { // A restore or a late report may have reopened it.
 		if err := a.pollRevocation(ctx, id); err != nil {
 			return nil, err
 		}
@@ -162,6 +172,10 @@ func (a *Account) pollRevocation(ctx context.Context, id credential.DeviceID) er
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if earlier.GetIsReportedLate() && !status.IsReportedLate {
+		a.revocations[id] = status
+		return failure.ErrRevocationLost
+	}
 	// The read is linearizable, so a lower incarnation means that another restore has lost the reopening.
 	incarnation := earlier.GetReopenedIncarnation()
 	if status.ReopenedIncarnation < incarnation && a.revocations[id].GetReopenedIncarnation() == incarnation {
@@ -171,11 +185,11 @@ func (a *Account) pollRevocation(ctx context.Context, id credential.DeviceID) er
 	return nil
 }
 
-// HasPendingRevocation reports a revocation that is not done.
+// HasPendingRevocation reports a revocation that is not done, unless it only awaits the archive after a late report.
 func (a *Account) HasPendingRevocation() bool {
 	return readLocked(a, func() bool {
 		for _, status := range a.revocations {
-			if !status.Done {
+			if !status.Done && (!status.IsReportedLate || status.PendingCount > 0) {
 				return true
 			}
 		}

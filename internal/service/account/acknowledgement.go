@@ -26,8 +26,30 @@ func (e *editor) settleAcknowledgement(status *korvelv1.RevocationStatus, isEnfo
 	}
 }
 
-// confirmDurability takes Command.confirm_durability.
-func (e *editor) confirmDurability(revocationCount uint64) {
+// recordLateReport follows the report of a device that is already revoked. The stored status keeps its stages, so no
+// step of the revocation is repeated. The caller stores row.
+func (e *editor) recordLateReport(row *accountpb.DeviceRow) {
+	if e.store.GetCommandVersion() < shard.Version4 {
+		return
+	}
+	for _, status := range e.Revocations {
+		if bytes.Equal(status.DeviceKey, row.Device.Key) {
+			status.IsReportedLate = true
+		}
+	}
+	if row.FinalStatus != nil {
+		row.FinalStatus.IsReportedLate = true
+	}
+	e.UnacknowledgedReportKeys, e.change.HasLateReport = append(e.UnacknowledgedReportKeys, row.Device.Key), true
+	e.markVisibleChange()
+}
+
+// confirmDurability takes Command.confirm_durability and Command.durable_report_keys.
+func (e *editor) confirmDurability(revocationCount uint64, reportKeys [][]byte) {
+	for _, key := range reportKeys {
+		e.UnacknowledgedReportKeys = excludeKey(e.UnacknowledgedReportKeys, key)
+		e.markVisibleChange()
+	}
 	if revocationCount > e.DurableCount && e.store.GetCommandVersion() >= shard.Version4 {
 		e.DurableCount = revocationCount
 		e.markVisibleChange()
@@ -43,9 +65,19 @@ func completeStatus(status *korvelv1.RevocationStatus) *korvelv1.RevocationStatu
 	return status
 }
 
+// buildVisibleStatus returns status as clients see it: neither acknowledged nor done while a rollback can lose its report.
+func buildVisibleStatus(account *accountpb.Account, status *korvelv1.RevocationStatus) *korvelv1.RevocationStatus {
+	status = completeStatus(status)
+	if containsKey(account.GetUnacknowledgedReportKeys(), status.DeviceKey) {
+		status = status.CloneVT()
+		status.Acknowledged, status.Done = false, false
+	}
+	return status
+}
+
 func listStatuses(account *accountpb.Account) (statuses []*korvelv1.RevocationStatus) {
 	for _, status := range account.GetRevocations() {
-		statuses = append(statuses, completeStatus(status))
+		statuses = append(statuses, buildVisibleStatus(account, status))
 	}
 	return statuses
 }
@@ -57,14 +89,14 @@ func isAcknowledged(account *accountpb.Account, deviceKey []byte) bool {
 	})
 }
 
-// AwaitsDurability reports whether account has a revocation that needs a Command.confirm_durability.
+// AwaitsDurability reports whether account has a revocation or a late report that needs a Command.confirm_durability.
 func AwaitsDurability(account *accountpb.Account) bool {
 	for _, status := range account.GetRevocations() {
 		if !status.Acknowledged && status.RevocationCount > account.DurableCount {
 			return true
 		}
 	}
-	return false
+	return len(account.GetUnacknowledgedReportKeys()) > 0
 }
 
 // ListMemberShards returns the group shards in which the user has a leaf, an intent or the right to rejoin. Unlike

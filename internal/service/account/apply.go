@@ -49,6 +49,8 @@ type Change struct {
 	IsVisible bool
 	// HasRevocation is true if the command revoked a device.
 	HasRevocation bool
+	// HasLateReport is true if the command reported a device that was already revoked.
+	HasLateReport bool
 	// HasReplacement is true if the command uploaded a Replacement.
 	HasReplacement bool
 	// HasNewDevice is true if the command activated a device.
@@ -197,7 +199,7 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 	case *accountpb.Command_ConfirmAnnouncement:
 		t.confirmAnnouncement(t.caller.User, body.ConfirmAnnouncement)
 	case *accountpb.Command_ConfirmDurability:
-		t.editAccount(t.caller.User).confirmDurability(body.ConfirmDurability)
+		t.editAccount(t.caller.User).confirmDurability(body.ConfirmDurability, command.DurableReportKeys)
 	case *accountpb.Command_RecordUndo:
 		t.editAccount(t.caller.User).recordUndo(body.RecordUndo)
 	case *accountpb.Command_RecordAuthentications:

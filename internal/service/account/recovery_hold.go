@@ -78,6 +78,7 @@ func (e *editor) markUnreported(keys [][]byte) {
 func (e *editor) reportSelfRevokedDevice(row *accountpb.DeviceRow) {
 	row.Device.IsUnreported = false
 	e.setReporter(row.Device)
+	e.recordLateReport(row)
 	e.setRow(tableDevice, row.Device.Key, row)
 	e.appendAuditEntry(korvelv1.AuditEntry_THEFT_REPORTED, row.Device.Key)
 	e.holdRecovery()

@@ -168,3 +168,40 @@ func TestLinksAreLimitedAndReportsAreNot(t *testing.T) {
 	f.reportDevice("", "laptop")
 	f.requireSuccess(f.requestLimitedLink("replacement"))
 }
+
+func TestLateReportIsAcknowledgedOnlyOnceItIsDurable(t *testing.T) {
+	f := newFixture(t)
+	confirmReport := func(keys ...[]byte) {
+		body := &accountpb.Command_ConfirmDurability{ConfirmDurability: f.getAccount().RevocationCount}
+		f.requireSuccess(f.applyCommand("", &accountpb.Command{Body: body, DurableReportKeys: keys}))
+	}
+	requireDone := func(device string, expected bool) {
+		t.Helper()
+		if status := f.getStatus(device); status.Done != expected || status.Acknowledged != expected || !status.Enforced {
+			t.Fatalf("the status of %s is %v, expected enforced, with acknowledged and done %t", device, status, expected)
+		}
+	}
+	devices := []string{"laptop", "tablet"} // The account lists only the status of the tablet.
+	for _, device := range devices {
+		f.reportDevice(device, device)
+	}
+	f.confirmLeases()
+	backup := f.store.Clone()
+	for _, device := range devices {
+		requireDone(device, true)
+		f.reportDevice("phone", device)
+		confirmReport() // Its wait for the ledger preceded the report.
+		f.reportDevice("", device)
+		requireDone(device, false)
+		requireEqual(t, "the pending user count", len(ListPendingUsers(f.store)), 1)
+		confirmReport([]byte(device))
+		f.reportDevice("", device)
+		requireDone(device, true)
+		requireEqual(t, "the pending user count", len(ListPendingUsers(f.store)), 0)
+	}
+	f.restoreBackup(backup, 0)
+	for _, device := range devices {
+		requireDone(device, true)
+		requireEqual(t, "is_reported_late", f.getStatus(device).IsReportedLate, true)
+	}
+}

@@ -164,7 +164,7 @@ func (t *transaction) restoreAccounts(step *servicepb.RestoreStep) {
 		}
 		if isFenced && IsPending(e.Account) {
 			e.recordSeal(&accountpb.SealProgress{RevocationCount: e.RevocationCount})
-			e.confirmDurability(e.RevocationCount)
+			e.confirmDurability(e.RevocationCount, e.UnacknowledgedReportKeys)
 		}
 		if e.RevocationCount >= start {
 			result.RevokedAccountCount++

@@ -10,9 +10,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// IsPending reports whether account has a revocation or a deactivation that is not done.
+// IsPending reports whether account has a revocation, a late report or a deactivation that is not done.
 func IsPending(account *accountpb.Account) bool {
-	return HasRejoinsToCancel(account) || hasPendingRevocation(account)
+	return HasRejoinsToCancel(account) || hasPendingRevocation(account) || len(account.GetUnacknowledgedReportKeys()) > 0
 }
 
 func hasPendingRevocation(account *accountpb.Account) bool {
@@ -56,7 +56,7 @@ func findStatus(account *accountpb.Account, deviceKey []byte, readDevice func() 
 	}
 	if status := readDevice().GetFinalStatus(); status != nil {
 		status.Sealed = true // Format version 1 lacks the field.
-		return completeStatus(status)
+		return buildVisibleStatus(account, status)
 	}
 	return nil
 }

@@ -72,6 +72,49 @@ func TestSelfRevocationSucceedsOnlyWithTheArchive(t *testing.T) {
 	s.requireSuccess(s.laptop.Revoke(s.ctx, s.laptop.ID()))
 }
 
+func TestSiblingsLateReportIsDoneOnlyWithTheArchive(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")
+	s.createGroups(1)
+	targets := []*fixture.Device{s.laptop, tablet} // The service pushes only the status of the tablet.
+	for _, target := range targets {
+		s.requireSuccess(target.Revoke(s.ctx, target.ID()))
+		s.requireSuccess(phone.WatchRevocation(s.ctx, target.ID(), nil))
+	}
+	archive := s.Cluster.GetArchiveDirectory()
+	s.requireNoError(os.Rename(archive, archive+"-hidden"))
+	for _, target := range targets {
+		status, err := phone.Revoke(s.ctx, target.ID())
+		if err != nil || status.Acknowledged || status.Done {
+			t.Fatalf("Revoke returned %v, %v; expected no acknowledgement", status, err)
+		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		status, err = phone.WatchRevocation(ctx, target.ID(), func(*korvelv1.RevocationStatus) { cancel() })
+		cancel()
+		if err == nil || status.GetAcknowledged() {
+			t.Fatalf("WatchRevocation returned %v, %v; expected no acknowledgement", status, err)
+		}
+	}
+	s.requireNoError(os.Rename(archive+"-hidden", archive))
+	for _, target := range targets {
+		s.requireSuccess(phone.WatchRevocation(s.ctx, target.ID(), nil))
+	}
+}
+
+func TestReporterLearnsThatARestoreHasLostItsLateReport(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	s.requireSuccess(s.laptop.Revoke(s.ctx, s.laptop.ID()))
+	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	rollBack := s.createBackup()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	rollBack((*localcluster.Node).EraseArchive)
+	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
+	_, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
+	s.requireErrorIs(err, engine.ErrRevocationLost)
+}
+
 func TestRefreshPassesPendingRemovalsWithoutTheArchive(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone, removed := s.linkDevice("phone"), s.enrolUser("removed")

@@ -1178,7 +1178,7 @@ type RevocationStatus struct {
 	UnsealedCount uint32 `protobuf:"varint,11,opt,name=unsealed_count,json=unsealedCount,proto3" json:"unsealed_count,omitempty"`
 	// The part of refreshed_count that other members' commits carried.
 	DelegatedCount uint32 `protobuf:"varint,12,opt,name=delegated_count,json=delegatedCount,proto3" json:"delegated_count,omitempty"`
-	// The incarnation of the latest restore that brought a stale leaf back. Only that undoes done.
+	// The incarnation of the latest restore that brought a stale leaf back. Only that and a late report undo done.
 	ReopenedIncarnation uint64 `protobuf:"varint,20,opt,name=reopened_incarnation,json=reopenedIncarnation,proto3" json:"reopened_incarnation,omitempty"`
 	// The device's adds, removals and leaves within the retention period. Present if count_changes was set
 	// and every group shard answered.
@@ -1186,9 +1186,12 @@ type RevocationStatus struct {
 	// Present if count_changes was set. It has at most 100 additions.
 	Review *Review `protobuf:"bytes,45,opt,name=review,proto3,oneof" json:"review,omitempty"`
 	// The RevocationJob that has recorded the revocation, if any.
-	JobId         string `protobuf:"bytes,38,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobId string `protobuf:"bytes,38,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The device was reported after it had revoked itself, or a restore had revoked it. acknowledged and done are then false
+	// until no restore can lose that report. If is_reported_late becomes false again, a restore has lost it.
+	IsReportedLate bool `protobuf:"varint,46,opt,name=is_reported_late,json=isReportedLate,proto3" json:"is_reported_late,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevocationStatus) Reset() {
@@ -1338,6 +1341,13 @@ func (x *RevocationStatus) GetJobId() string {
 		return x.JobId
 	}
 	return ""
+}
+
+func (x *RevocationStatus) GetIsReportedLate() bool {
+	if x != nil {
+		return x.IsReportedLate
+	}
+	return false
 }
 
 // Review lists who has access through a revoked device. A revocation ends none of that access.
@@ -3392,7 +3402,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\xc6\x05\n" +
+	"\rAWAITING_SEAL\x10\x05\"\xf0\x05\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -3412,7 +3422,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
 	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01\x12.\n" +
 	"\x06review\x18- \x01(\v2\x11.korvel.v1.ReviewH\x01R\x06review\x88\x01\x01\x12\x15\n" +
-	"\x06job_id\x18& \x01(\tR\x05jobIdB\x1a\n" +
+	"\x06job_id\x18& \x01(\tR\x05jobId\x12(\n" +
+	"\x10is_reported_late\x18. \x01(\bR\x0eisReportedLateB\x1a\n" +
 	"\x18_membership_change_countB\t\n" +
 	"\a_review\"\xa2\x03\n" +
 	"\x06Review\x12\x1d\n" +

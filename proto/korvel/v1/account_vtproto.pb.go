@@ -252,6 +252,7 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 	r.ReopenedIncarnation = m.ReopenedIncarnation
 	r.Review = m.Review.CloneVT()
 	r.JobId = m.JobId
+	r.IsReportedLate = m.IsReportedLate
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1629,6 +1630,18 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReportedLate {
+		i--
+		if m.IsReportedLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Review != nil {
 		size, err := m.Review.MarshalToSizedBufferVT(dAtA[:i])
@@ -3823,6 +3836,9 @@ func (m *RevocationStatus) SizeVT() (n int) {
 	if m.Review != nil {
 		l = m.Review.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsReportedLate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6451,6 +6467,26 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReportedLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReportedLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -163,6 +163,8 @@ type Account struct {
 	EnforcedCount uint64 `protobuf:"varint,2,opt,name=enforced_count,json=enforcedCount,proto3" json:"enforced_count,omitempty"`
 	// No rollback can lose the revocations up to this count, or their seals unnoticed.
 	DurableCount uint64 `protobuf:"varint,36,opt,name=durable_count,json=durableCount,proto3" json:"durable_count,omitempty"`
+	// The devices with RevocationStatus.is_reported_late whose report a rollback can still lose.
+	UnacknowledgedReportKeys [][]byte `protobuf:"bytes,152,rep,name=unacknowledged_report_keys,json=unacknowledgedReportKeys,proto3" json:"unacknowledged_report_keys,omitempty"`
 	// Every group with a leaf below this count has accepted an eviction request.
 	EvictionCount uint64   `protobuf:"varint,3,opt,name=eviction_count,json=evictionCount,proto3" json:"eviction_count,omitempty"`
 	Deactivated   bool     `protobuf:"varint,4,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
@@ -278,6 +280,13 @@ func (x *Account) GetDurableCount() uint64 {
 		return x.DurableCount
 	}
 	return 0
+}
+
+func (x *Account) GetUnacknowledgedReportKeys() [][]byte {
+	if x != nil {
+		return x.UnacknowledgedReportKeys
+	}
+	return nil
 }
 
 func (x *Account) GetEvictionCount() uint64 {
@@ -1429,6 +1438,8 @@ type Command struct {
 	AwaitsFormerGroups bool `protobuf:"varint,150,opt,name=awaits_former_groups,json=awaitsFormerGroups,proto3" json:"awaits_former_groups,omitempty"`
 	// With record_seal: the groups that the user has left have applied a seal of this revocation count.
 	NotifiedCount uint64 `protobuf:"varint,151,opt,name=notified_count,json=notifiedCount,proto3" json:"notified_count,omitempty"`
+	// With confirm_durability: the elements of Account.unacknowledged_report_keys whose reports the ledger has.
+	DurableReportKeys [][]byte `protobuf:"bytes,152,rep,name=durable_report_keys,json=durableReportKeys,proto3" json:"durable_report_keys,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Enrol
@@ -1559,6 +1570,13 @@ func (x *Command) GetNotifiedCount() uint64 {
 		return x.NotifiedCount
 	}
 	return 0
+}
+
+func (x *Command) GetDurableReportKeys() [][]byte {
+	if x != nil {
+		return x.DurableReportKeys
+	}
+	return nil
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -3642,11 +3660,12 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12*\n" +
 	"\x11is_legacy_indexed\x18( \x01(\bR\x0fisLegacyIndexed\x12.\n" +
 	"\x13legacy_index_cursor\x18) \x01(\fR\x11legacyIndexCursor\x12,\n" +
-	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xb4\x0e\n" +
+	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xf3\x0e\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12#\n" +
-	"\rdurable_count\x18$ \x01(\x04R\fdurableCount\x12%\n" +
+	"\rdurable_count\x18$ \x01(\x04R\fdurableCount\x12=\n" +
+	"\x1aunacknowledged_report_keys\x18\x98\x01 \x03(\fR\x18unacknowledgedReportKeys\x12%\n" +
 	"\x0eeviction_count\x18\x03 \x01(\x04R\revictionCount\x12 \n" +
 	"\vdeactivated\x18\x04 \x01(\bR\vdeactivated\x12\x1f\n" +
 	"\vactive_keys\x18\x05 \x03(\fR\n" +
@@ -3767,7 +3786,7 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12(\n" +
 	"\x0fsecret_sequence\x18\xa0\x01 \x01(\x04R\x0esecretSequence\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xf3\x16\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xa4\x17\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3777,7 +3796,8 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"taken_user\x18z \x01(\tR\ttakenUser\x121\n" +
 	"\x14awaits_former_groups\x18\x96\x01 \x01(\bR\x12awaitsFormerGroups\x12&\n" +
-	"\x0enotified_count\x18\x97\x01 \x01(\x04R\rnotifiedCount\x12-\n" +
+	"\x0enotified_count\x18\x97\x01 \x01(\x04R\rnotifiedCount\x12/\n" +
+	"\x13durable_report_keys\x18\x98\x01 \x03(\fR\x11durableReportKeys\x12-\n" +
 	"\x05enrol\x18\x04 \x01(\v2\x15.korvel.account.EnrolH\x00R\x05enrol\x12@\n" +
 	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12C\n" +
 	"\fprepare_link\x18\x8c\x01 \x01(\v2\x1d.korvel.v1.PrepareLinkRequestH\x00R\vprepareLink\x12D\n" +

@@ -90,6 +90,15 @@ func (m *Account) CloneVT() *Account {
 	r.ReplacementCount = m.ReplacementCount
 	r.VoidingCount = m.VoidingCount
 	r.FirstUnnotifiedCount = m.FirstUnnotifiedCount
+	if rhs := m.UnacknowledgedReportKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.UnacknowledgedReportKeys = tmpContainer
+	}
 	if rhs := m.ActiveKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -592,6 +601,15 @@ func (m *Command) CloneVT() *Command {
 		} else {
 			r.SignIn = proto.Clone(rhs).(*servicepb.VerifiedSignIn)
 		}
+	}
+	if rhs := m.DurableReportKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.DurableReportKeys = tmpContainer
 	}
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCommand_Body }).CloneVT()
@@ -1784,6 +1802,17 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnacknowledgedReportKeys) > 0 {
+		for iNdEx := len(m.UnacknowledgedReportKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnacknowledgedReportKeys[iNdEx])
+			copy(dAtA[i:], m.UnacknowledgedReportKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnacknowledgedReportKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.FirstUnnotifiedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnnotifiedCount))
@@ -3062,6 +3091,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.DurableReportKeys) > 0 {
+		for iNdEx := len(m.DurableReportKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DurableReportKeys[iNdEx])
+			copy(dAtA[i:], m.DurableReportKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DurableReportKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.NotifiedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotifiedCount))
@@ -5709,6 +5749,12 @@ func (m *Account) SizeVT() (n int) {
 	if m.FirstUnnotifiedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUnnotifiedCount))
 	}
+	if len(m.UnacknowledgedReportKeys) > 0 {
+		for _, b := range m.UnacknowledgedReportKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6135,6 +6181,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.NotifiedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotifiedCount))
+	}
+	if len(m.DurableReportKeys) > 0 {
+		for _, b := range m.DurableReportKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8492,6 +8544,38 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedReportKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnacknowledgedReportKeys = append(m.UnacknowledgedReportKeys, make([]byte, postIndex-iNdEx))
+			copy(m.UnacknowledgedReportKeys[len(m.UnacknowledgedReportKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12533,6 +12617,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurableReportKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DurableReportKeys = append(m.DurableReportKeys, make([]byte, postIndex-iNdEx))
+			copy(m.DurableReportKeys[len(m.DurableReportKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnnounceCatchUpKey", wireType)

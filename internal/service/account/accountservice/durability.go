@@ -9,9 +9,10 @@ import (
 	"korvel.example/korvel/internal/service/servicepb"
 )
 
-// confirmDurability follows the seals of revocationCount. It records that the account's ledger has the revocation, and
-// that the ledgers of groupShards would reveal the loss of a seal (P9). It fails only if ctx ends.
-func (t revocationTask) confirmDurability(ctx context.Context, revocationCount uint64, groupShards map[shard.ID]bool) error {
+// confirmDurability follows the seals of state. It records that the account's ledger has the revocations and late
+// reports of state, and that the ledgers of groupShards would reveal the loss of a seal (P9).
+// It fails only if ctx ends.
+func (t revocationTask) confirmDurability(ctx context.Context, state *accountpb.Account, groupShards map[shard.ID]bool) error {
 	groupShards[t.replica.ShardID()] = true
 	successes := make(chan struct{}, len(groupShards))
 	onSuccess := func() { successes <- struct{}{} }
@@ -34,7 +35,10 @@ func (t revocationTask) confirmDurability(ctx context.Context, revocationCount u
 		}
 	}
 	t.retryUntilSuccess(ctx, "record durability", func() error {
-		return t.proposeStep(ctx, &accountpb.Command{Body: &accountpb.Command_ConfirmDurability{ConfirmDurability: revocationCount}})
+		return t.proposeStep(ctx, &accountpb.Command{
+			Body:              &accountpb.Command_ConfirmDurability{ConfirmDurability: state.RevocationCount},
+			DurableReportKeys: state.UnacknowledgedReportKeys,
+		})
 	})
 	return ctx.Err()
 }

@@ -47,3 +47,24 @@ func TestAcknowledgementWaitsForTheLedgerOfASealedGroup(t *testing.T) {
 		requireEqual(f, "acknowledged", f.getStatus().Acknowledged, true)
 	})
 }
+
+func TestNewLeaderAcknowledgesALateReport(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.joinGroup("first")
+		revoke := &korvelv1.RevokeRequest{DeviceKey: f.laptop.key, Signature: korvelv1.SignSelfRevocation(f.laptop.privateKey)}
+		f.callService(f.laptop, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revoke}}, 0)
+		advanceClock(time.Second)
+		requireEqual(f, "acknowledged", f.getStatus().Acknowledged, true)
+		f.isGroupLedgerStalled.Store(true)
+		signIn := &korvelv1.SignIn{
+			IdToken: testUser + " " + korvelv1.ComputeSignInNonce(korvelv1.SignIn_REVOKE, f.laptop.key, 1, nil), RevocationCount: 1,
+		}
+		f.revokeLaptop(&korvelv1.RevokeRequest{SignIn: signIn}, 0)
+		f.cluster.ChangeLeader(accountShard)
+		advanceClock(time.Minute)
+		f.requireOnlyEnforced()
+		f.isGroupLedgerStalled.Store(false)
+		advanceClock(time.Second)
+		requireEqual(f, "acknowledged", f.getStatus().Acknowledged, true)
+	})
+}

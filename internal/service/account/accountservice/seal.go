@@ -66,7 +66,7 @@ func (t revocationTask) sealAccount(ctx context.Context, includesSealed bool) er
 	}
 	durability := make(chan error, 1)
 	if err == nil && account.AwaitsDurability(state) {
-		go func() { durability <- t.confirmDurability(ctx, state.RevocationCount, memberShards) }()
+		go func() { durability <- t.confirmDurability(ctx, state, memberShards) }()
 	} else {
 		close(durability)
 	}

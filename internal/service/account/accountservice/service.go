@@ -192,7 +192,7 @@ func (s *service) ObserveApplied(results []any) {
 			if change.HasReplacement {
 				leader.reconciler.startOffers(leader.ctx, change.User, change.Account)
 			}
-			if change.HasRevocation || change.NeedsAnnouncement() {
+			if change.HasRevocation || change.HasLateReport || change.NeedsAnnouncement() {
 				leader.reconciler.startSealer(leader.ctx, change.User, change.Account, change.HasNewDevice)
 			}
 		}

@@ -2,22 +2,26 @@
 
 import { createElement, formatDeviceId } from "./elements.js";
 
-// watched maps a device key to its user, and to the time at which its revocation was first seen.
+// watched maps a device key to its user, to isReportedLate, and to the time at which its revocation was first seen.
 const watched = new Map();
 
-export function watchRevocation(user, { deviceKey, acknowledged }) {
+export function watchRevocation(user, { deviceKey, acknowledged, isReportedLate }) {
+  const entry = watched.get(deviceKey);
+  if (entry?.isReportedLate && !isReportedLate) return; // The status precedes the report.
   if (acknowledged) watched.delete(deviceKey);
-  else if (!watched.has(deviceKey)) watched.set(deviceKey, { user, seenTime: performance.now() });
+  else if (!entry || entry.isReportedLate !== isReportedLate) watched.set(deviceKey, { user, isReportedLate, seenTime: performance.now() });
 }
 
 // listLostRevocations takes the reply to a request that started at requestTime.
 export function listLostRevocations(user, revocations, requestTime) {
   revocations.forEach((status) => watchRevocation(user, status));
-  const isListed = (key) => revocations.some((status) => status.deviceKey === key);
-  return [...watched].filter(([key, entry]) => entry.user === user && entry.seenTime < requestTime && !isListed(key)).map(([key]) => key);
+  const isListed = (key, entry) => revocations.some((status) => status.deviceKey === key && (status.isReportedLate || !entry.isReportedLate));
+  return [...watched].filter(([key, entry]) => entry.user === user && entry.seenTime < requestTime && !isListed(key, entry)).map(([key]) => key);
 }
 
 export function renderLostRevocation(deviceKey) {
-  return createElement("p", { className: "warning" },
-    `A restore has lost the revocation of device ${formatDeviceId(deviceKey)}, which has access again. Revoke it again.`);
+  const loss = watched.get(deviceKey)?.isReportedLate
+    ? `the report of device ${formatDeviceId(deviceKey)}, and its recovery hold`
+    : `the revocation of device ${formatDeviceId(deviceKey)}, which has access again`;
+  return createElement("p", { className: "warning" }, `A restore has lost ${loss}. Revoke it again.`);
 }
