@@ -22,6 +22,26 @@ Twelve revocations of 150 groups, three of them with 25 commits a second, in vir
 
 The time no longer depends on the members. A busy group's other commits wait one round trip of the sibling, instead of an invited member's.
 
+Three alternating pairs of a shortened `headline.toml` compare all of 0.4.0 with 0.3.0, on an idle machine ([figures](../docs/performance.md#revocation)). The slowest of 150 groups fell from 369-579 to 338-387 ms,
+and of 3,000 from 1.29-1.78 to 1.20-1.35 s. The ranges overlap, and the medians for 150 groups are equal: where members answer quickly, a lost hedge costs little.
+
+## The last groups
+
+At peak traffic the sibling won a quarter of 3,000 groups before its window of lost hedges was full. The three slowest of 30 such revocations then ended in a group of 5,000, which waited 4 to 5 s for its committer.
+An invitation's term there is 1 s, and up to 3 s more while the node awaits many answers.
+
+The reporter now takes over once at most 64 groups remain and none has finished for a quarter of `TakeoverTimeout`, about 0.4 s. That needs no new mechanism, and adds at most 64 refreshes.
+Resuming the hedges instead would miss the groups whose logs the sibling lacks.
+
+**It was not run at the peak,** where I expect the tail to fall to about 1 s. In virtual time, one checked run each of the [cold phone](bulk-calls.md#a-cold-phone) shows its cost on a slow link, and little gain:
+
+| Members' commits of over 20 KB | Before: done; every group usable | After |
+|---|---|---|
+| On time | 1.48; 6.5 s | 1.48; 6.2 s |
+| Delayed by 4 s | 2.75; 7.7 s | 2.57; **9.1 s** |
+
+With one revocation, the terms are short anyway. I infer that the phone's uploads for the large groups delay its downloads, which yield to a refresh.
+
 ## What bounds 3,000 groups
 
 A checked run had the population and rates of `headline.toml` for 36 s, on 32 cores with a load average of 50. Its 15 revocations of 150 groups took 328 ms at the median and 393 at most. Two of 3,000 took **1.04 and 1.28 s**, against the goal of 0.7.
