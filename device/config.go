@@ -47,7 +47,8 @@ type Config struct {
 	// value disables self-updates, including the one after joining.
 	SelfUpdateInterval time.Duration
 	// TakeoverTimeout is how long a sibling's refresh may make no progress before this device takes
-	// over. After 10 times as long it stops waiting for other members too. Zero means 1.5 s.
+	// over. After 10 times as long it stops waiting for other members too, or after a quarter as long in the last 64
+	// groups of its own report. Zero means 1.5 s.
 	TakeoverTimeout time.Duration
 	// MaxReplayRecords is the largest backlog that a refresh fetches before it commits, plus one
 	// record for every 8 members. With a larger one it resyncs first. Zero means 4; see
