@@ -18,6 +18,7 @@ import (
 	"korvel.example/korvel/internal/service/admin/devicelist"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -68,6 +69,7 @@ func writeRevocationFile(t *testing.T, content string) string {
 }
 
 func TestAdminCommands(t *testing.T) {
+	tier.SkipIfShort(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	running, err := fixture.Start(ctx, localcluster.Options{})

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // failingWriter records a line and then fails, which interrupts the command that printed it.
@@ -25,6 +26,7 @@ func (w *failingWriter) Write(data []byte) (int, error) {
 }
 
 func TestEraseRefusesAnApprovedUnfinishedLink(t *testing.T) {
+	tier.SkipIfShort(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{NodeCount: 1})
 	if err != nil {
 		t.Fatal(err)

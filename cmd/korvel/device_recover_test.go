@@ -10,9 +10,11 @@ import (
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestRecoverCommandRejoinsEvictingGroups(t *testing.T) {
+	tier.SkipIfShort(t)
 	running, err := fixture.Start(t.Context(), localcluster.Options{
 		NodeCount: 1, Configure: func(config *node.Config) { config.Service.EvictionDelay = node.Duration{Duration: time.Second} },
 	})

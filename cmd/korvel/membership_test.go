@@ -9,9 +9,11 @@ import (
 
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestMembershipCommands(t *testing.T) {
+	tier.SkipIfShort(t)
 	local, err := localcluster.Start(t.Context(), localcluster.Options{Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 1, 1
 	}})

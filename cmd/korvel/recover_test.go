@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // requireRecoverOutput checks the command's output, followed by its error.
@@ -22,6 +23,7 @@ func requireRecoverOutput(t *testing.T, member *localcluster.Node, expected stri
 }
 
 func TestRecoveryWithoutTheArchiveNeedsTheOperatorsDecision(t *testing.T) {
+	tier.SkipIfShort(t)
 	local, err := localcluster.Start(t.Context(), localcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 1, 1
 	}})

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -79,6 +80,7 @@ func TestEverySiblingGetsEachDeviceEventOnce(t *testing.T) {
 }
 
 func TestThiefHidesNoLinkFromAnOfflineSibling(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop := h.enrolUser()
 	phone, group := h.linkDevice(laptop, withStore(store.NewMemory())), h.createGroup(laptop, h.enrolUser())

@@ -23,6 +23,7 @@ import (
 	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestMain(m *testing.M) {
@@ -100,6 +101,7 @@ func restartEachNode(ctx context.Context, t *testing.T, cluster *localcluster.Cl
 }
 
 func TestRollingRestartFailsNoCall(t *testing.T) {
+	tier.SkipIfShort(t)
 	ctx, f := startFixture(t, localcluster.Options{GatewayCount: 1})
 	exchangeMessagesDuring(ctx, t, f, func(*fixture.Device, engine.GroupID) { restartEachNode(ctx, t, f.Cluster) })
 }
@@ -117,6 +119,7 @@ func waitForLogCount(ctx context.Context, t *testing.T, n *localcluster.Node, te
 }
 
 func TestRotationFailsNoCall(t *testing.T) {
+	tier.SkipIfShort(t)
 	ctx, f := startFixture(t, localcluster.Options{})
 	exchangeMessagesDuring(ctx, t, f, func(sender *fixture.Device, group engine.GroupID) {
 		secrets := f.Cluster.SecretsDirectory()

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestOperatorReachesClusterWhoseInitialAddressesAreOutdated(t *testing.T) {
@@ -36,6 +37,7 @@ func TestOperatorReachesClusterWhoseInitialAddressesAreOutdated(t *testing.T) {
 }
 
 func TestOperatorLearnsThatItsCertificateIsRefused(t *testing.T) {
+	tier.SkipIfShort(t)
 	ctx, f := startFixture(t, localcluster.Options{})
 	config, err := node.LoadConfig(f.Cluster.Nodes()[0].ConfigPath)
 	requireNoError(t, err)

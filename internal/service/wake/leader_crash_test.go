@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestWakeSurvivesACrashOfTheAccountsLeader(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	laptop, _ := h.enrolWithSleepingPhone("kofi")
 	laptop.Disconnect()

@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // lossyConn discards its writes while isLost is set.
@@ -26,6 +27,7 @@ func (c lossyConn) Write(data []byte) (int, error) {
 }
 
 func TestDeviceIsWokenIfItsSessionEndsBeforeItConfirmsAPush(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	var isLost atomic.Bool
 	config := h.BuildConfig("kofi", "phone")
@@ -51,6 +53,7 @@ func TestDeviceIsWokenIfItsSessionEndsBeforeItConfirmsAPush(t *testing.T) {
 }
 
 func TestDeviceIsWokenIfItDisconnectsBeforeItProcessesAPush(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	config := h.BuildConfig("kofi", "phone")
 	config.Store = nil // The inbox then holds 4 MiB, and further messages stay in the queue.

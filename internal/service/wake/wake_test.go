@@ -18,6 +18,7 @@ import (
 	"korvel.example/korvel/internal/service/wake"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 const webhookPassword = "webhook-password"
@@ -117,6 +118,7 @@ func (h *hookTest) enrolWithSleepingPhone(user string) (laptop, phone *fixture.D
 }
 
 func TestOrdinaryWorkWakesOnlySleepingDevices(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	_, phone := h.enrolWithSleepingPhone("kofi")
 	colleague, _ := h.enrolWithSleepingPhone("ama")
@@ -157,6 +159,7 @@ func (h *hookTest) revokeLaptop(user string) (laptop, phone *fixture.Device) {
 }
 
 func TestRevocationWakeRepeatsUntilDone(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	laptop, phone := h.revokeLaptop("done")
 	phone.Connect()
@@ -173,6 +176,7 @@ func TestRevocationWakeRepeatsUntilDone(t *testing.T) {
 }
 
 func TestRevocationWakeOvertakesUnansweredPosts(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	h.blocksOrdinaryPosts.Store(true)
 	laptop, _ := h.enrolWithSleepingPhone("kofi")
@@ -185,6 +189,7 @@ func TestRevocationWakeOvertakesUnansweredPosts(t *testing.T) {
 }
 
 func TestMessageWakesEvictedUser(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := startHookTest(t)
 	laptop, _ := h.enrolWithSleepingPhone("kofi")
 	colleague, _ := h.enrolWithSleepingPhone("ama")

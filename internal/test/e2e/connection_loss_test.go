@@ -6,9 +6,11 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestWelcomesAndCommitsSurviveLostConnections(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone := s.linkDevice("phone", s.withLink(40*time.Millisecond, 1))
 	phone.Disconnect()

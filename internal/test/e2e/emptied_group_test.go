@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/protocol/undo"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -54,6 +55,7 @@ func (s *scenario) waitForRejoins(userCount int, devices ...*fixture.Device) {
 }
 
 func TestUndoBringsBackEmptiedGroupsAndTheirOfflineMembers(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")
 	offline, unjoined := s.enrolUser("offline"), s.enrolUser("unjoined")

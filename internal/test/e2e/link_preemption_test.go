@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // uplinkThrottle limits the writes of a client to 16 KB/s while isEnabled is set.
@@ -38,6 +39,7 @@ func (u *uplinkThrottle) configureDevice(config *engine.Config, s *scenario) {
 }
 
 func TestRevocationPreemptsUploadOfLink(t *testing.T) {
+	tier.SkipIfShort(t)
 	const keyPackageCount, minTransferBytes = 8000, 1 << 20
 	s, throttle := newScenario(t, nil), &uplinkThrottle{}
 	phone := s.linkDevice("phone", func(config *engine.Config) { throttle.configureDevice(config, s) })

@@ -6,6 +6,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // verifyReplacement is verifyRevocation, and requires that other members committed expectedCount refreshes.
@@ -25,6 +26,7 @@ func disableOwnCommits(config *engine.Config) {
 }
 
 func TestColleagueCommitsReplacements(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone, tablet := s.linkDevice("phone", disableOwnCommits), s.linkDevice("tablet", disableOwnCommits)
 	s.createGroups(8, s.enrolUser("other").User())
@@ -35,6 +37,7 @@ func TestColleagueCommitsReplacements(t *testing.T) {
 }
 
 func TestReporterAndColleaguesRaceInEveryGroup(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")
 	s.createGroups(48, s.enrolUser("other").User())

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/protocol/undo"
 	"korvel.example/korvel/internal/service/admin"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -172,6 +173,7 @@ func TestAdditionAfterTheOwnersExclusionKeepsTheReviewOpen(t *testing.T) {
 }
 
 func TestStatusLeadsToEveryAddition(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone := s.linkDevice("phone")
 	var users []string

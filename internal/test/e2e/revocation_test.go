@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -50,6 +51,7 @@ func TestRevokeFounderWithNoOtherMemberOnline(t *testing.T) {
 }
 
 func TestRevocationSurvivesLostReplies(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone := s.linkDevice("phone", s.withLink(40*time.Millisecond, 5))
 	s.createGroups(30)
@@ -90,6 +92,7 @@ func TestRevocationResumesAfterReporterStops(t *testing.T) {
 }
 
 func TestOverlappingRevocations(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone, tablet, desktop := s.linkDevice("phone", s.withLink(20*time.Millisecond, 1)), s.linkDevice("tablet"), s.linkDevice("desktop")
 	s.createGroups(40)
@@ -107,6 +110,7 @@ func TestOverlappingRevocations(t *testing.T) {
 }
 
 func TestBusyGroupCannotStarveRefresh(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone := s.linkDevice("phone", s.withLink(200*time.Millisecond, 20))
 	s.createGroups(1)

@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/test/bubble"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // selectSize returns reducedSize with -short or the race detector, and otherwise fullSize.
@@ -106,6 +107,7 @@ func TestHundredsOfUsersWhoShareGroupsAreRevokedTogether(t *testing.T) {
 
 // A week offline is about 330 commits in each group.
 func TestWeekStaleSiblingRacesCurrentSibling(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	checkTablet := s.withGenerationCheck()
 	phone, tablet := s.linkDevice("phone", s.withGenerationCheck()), s.linkDevice("tablet", checkTablet)

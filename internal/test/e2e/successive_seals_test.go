@@ -10,10 +10,12 @@ import (
 
 	"korvel.example/korvel/internal/service/account/accountservice"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // Each revocation precedes the end of the previous user's sibling timeout.
 func TestSuccessiveRevocationsOfAbsentUsersShareOneTimeout(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	laptops, users := make([]*fixture.Device, 12), make([]string, 12)
 	for index := range laptops {

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -37,6 +38,7 @@ func (s *scenario) revokeAndWatch(phone *fixture.Device) {
 }
 
 func TestRevocationPassesSlowUploadWhichCompletes(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	phone := s.openSlowPhoneAfterTheft()
 	body, sent := make([]byte, 60_000), make(chan error, 1)
@@ -102,6 +104,7 @@ func TestClientThatOffersHTTP2ConnectsAndResumesTLS(t *testing.T) {
 }
 
 func TestRevocationPassesBacklogOfSlowLink(t *testing.T) {
+	tier.SkipIfShort(t)
 	const messageCount = 3
 	s := newScenario(t, nil)
 	phone := s.openSlowPhoneAfterTheft()
