@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/operator/deployment"
 	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/service/node"
@@ -44,6 +45,7 @@ func newClusterCreateCommand() *cobra.Command {
 	var isLoadTest bool
 	var archiveLocation, provider string
 	var userCount int
+	var allowsZoneMajority bool
 	command := &cobra.Command{
 		Use:   "create DIRECTORY HOST[:PORT][@ZONE]...",
 		Short: "Write the secrets of a new cluster and the files of its nodes",
@@ -52,14 +54,18 @@ func newClusterCreateCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var hosts []deployment.Host
+			var zones []string
 			for _, argument := range arguments[1:] {
 				host, err := deployment.ParseHost(argument)
 				if err != nil {
 					return err
 				}
-				hosts = append(hosts, host)
+				hosts, zones = append(hosts, host), append(zones, host.Zone)
 			}
-			var err error
+			err := cluster.CheckInitialZones(zones, template.Cluster.ReplicationFactor)
+			if err != nil && !allowsZoneMajority {
+				return fmt.Errorf("%w; use three or more zones of equal size, or pass --allow-zone-majority", err)
+			}
 			if template.Archive, err = parseArchiveLocation(archiveLocation); err != nil {
 				return err
 			}
@@ -119,6 +125,7 @@ func newClusterCreateCommand() *cobra.Command {
 	flags.IntVar(&template.Cluster.AccountShards, "account-shards", 0, "number of account shards, which cannot change (default 8)")
 	flags.IntVar(&template.Cluster.GroupShards, "group-shards", 0, "number of group shards, which cannot change (default 16)")
 	flags.IntVar(&template.Cluster.ReplicationFactor, "replication-factor", 0, "replicas of each shard (default 3)")
+	flags.BoolVar(&allowsZoneMajority, "allow-zone-majority", false, "accept zones of which one holds a majority of each shard")
 	command.MarkFlagsMutuallyExclusive("users", "account-shards")
 	command.MarkFlagsMutuallyExclusive("users", "group-shards")
 	return command

@@ -92,7 +92,7 @@ const maxShardCount = 1 << 14
 func (c *Config) applyDefaults() {
 	c.Layout.AccountShardCount = cmp.Or(c.Layout.AccountShardCount, 8)
 	c.Layout.GroupShardCount = cmp.Or(c.Layout.GroupShardCount, 16)
-	c.ReplicationFactor = min(cmp.Or(c.ReplicationFactor, 3), len(c.InitialMembers))
+	c.ReplicationFactor = min(cmp.Or(c.ReplicationFactor, defaultReplicationFactor), len(c.InitialMembers))
 	c.DeadNodeTimeout = cmp.Or(c.DeadNodeTimeout, time.Minute)
 	c.Environment = cmp.Or(c.Environment, env.System)
 	c.DataFS = cmp.Or(c.DataFS, c.Environment.FS)

@@ -1,25 +1,50 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"korvel.example/korvel/internal/cluster/shard"
 )
 
+const defaultReplicationFactor = 3
+
 func (t *Topology) getMaxReplicasPerZone() int { return t.ReplicationFactor / 2 }
 
 // hasEnoughZones reports whether the data nodes allow a placement that survives the loss of any zone. Dead and draining
 // nodes count until they are removed.
 func (t *Topology) hasEnoughZones() bool {
-	maxPerZone, placeableCount, nodeCounts := t.getMaxReplicasPerZone(), 0, map[string]int{}
+	nodeCounts := map[string]int{}
 	for _, node := range t.Nodes {
-		if !node.GatewayOnly && nodeCounts[node.Zone] < maxPerZone {
+		if !node.GatewayOnly {
 			nodeCounts[node.Zone]++
-			placeableCount++
 		}
 	}
+	return t.canSpreadReplicas(nodeCounts)
+}
+
+func (t *Topology) canSpreadReplicas(nodeCountsByZone map[string]int) bool {
+	placeableCount := 0
+	for _, nodeCount := range nodeCountsByZone {
+		placeableCount += min(nodeCount, t.getMaxReplicasPerZone())
+	}
 	return placeableCount >= t.ReplicationFactor
+}
+
+// CheckInitialZones takes the zone of each initial member, and Config.ReplicationFactor. It returns an error if there are
+// several zones and replicas, and one zone would hold a majority of each shard's replicas.
+func CheckInitialZones(zones []string, replicationFactor int) error {
+	nodeCounts := map[string]int{}
+	for _, zone := range zones {
+		nodeCounts[zone]++
+	}
+	t := &Topology{ReplicationFactor: min(cmp.Or(replicationFactor, defaultReplicationFactor), len(zones))}
+	if len(nodeCounts) > 1 && t.ReplicationFactor > 1 && !t.canSpreadReplicas(nodeCounts) {
+		return fmt.Errorf("the node counts by zone are %v, so one zone would hold a majority of each shard's %d replicas",
+			nodeCounts, t.ReplicationFactor)
+	}
+	return nil
 }
 
 // checkDrainZones refuses the drain of a node if a shard of it has no destination outside a zone's majority.
