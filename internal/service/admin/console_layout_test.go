@@ -19,12 +19,11 @@ func testPollKeepsTheSelectionAfterAReport(p consolePage) {
 	phone := p.startDevice(laptop.LinkSibling, "copier", "phone")
 	p.requireSuccess(phone.Revoke(p.ctx, laptop.ID()))
 	p.requireSuccess(phone.WatchRevocation(p.ctx, laptop.ID(), nil))
-	// A change of presence replaces the nodes.
-	phone.Disconnect()
-	laptop.Disconnect()
+	laptop.Disconnect() // A change of presence replaces the nodes.
 	p.openUser("copier")
 	p.WaitForText("#revocations", "Done")
-	p.WaitUntil(`!document.querySelector("#devices").textContent.includes("Connected now")`)
+	p.WaitUntil(`[...document.querySelectorAll("#devices tr")].filter(row => row.textContent.includes("Connected now"))
+		.map(row => row.textContent.includes("phone")).join() == "true"`)
 	p.EvaluateScript(`window.nodes = ["#devices", "#recovery-hold", "#revocations"].map(id => document.querySelector(id).lastChild)`)
 	p.interceptCalls("GetAccount", "(window.pollCount = (window.pollCount ?? 0) + 1)")
 	p.WaitUntil("window.pollCount >= 2")
