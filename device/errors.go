@@ -25,8 +25,8 @@ var (
 	// own data then. Only this error rests on a signature that no gateway can forge.
 	ErrErased = engine.ErrErased
 	// ErrRevocationLost means that a restore has lost a revocation, so the revoked device has access again. A device that
-	// has seen the revocation then stops with an error that is also ErrRevoked, and the user calls Recover. If only the
-	// report of a device that had revoked itself is lost, no device stops, and the user calls Revoke again.
+	// has seen the revocation then stops with an error that is also ErrRevoked, and the user calls Recover. If the
+	// report is lost and the device has revoked itself, before or since, only the recovery hold is missing: call Revoke again.
 	ErrRevocationLost = engine.ErrRevocationLost
 	// ErrOutcomeUnknown accompanies the error of a call whose session ended before the reply. The call may have taken effect.
 	ErrOutcomeUnknown = engine.ErrOutcomeUnknown

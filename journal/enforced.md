@@ -41,9 +41,13 @@ The report of a device that had revoked itself showed that revocation's status, 
 | Reset the stored status | Not built. It would repeat two audit entries, of which a replay deletes one, and the metrics would count the time since the self-revocation. |
 | **List the report in the account, and hide `acknowledged` and `done` from each read** | Chosen. The sealer's `confirm_durability` names the reports that it read before it waited, so one in flight covers no later report. |
 
-Clients keep the most advanced status, so `is_reported_late` orders the statuses before and after the report. It also reveals a lost report, whose status would read as done again.
+Clients keep the most advanced status, so `is_reported_late` orders the statuses before and after the report.
 An SDK of 0.3.0 that has seen `done` keeps it. The gauges of pending revocations do not count a late report.
 Erasure requests, deactivations and recoveries lack the bug: their replies wait for the ledger, also when repeated.
+
+Watchers first took the disappearance of `is_reported_late` as the sign of a lost report. That missed the opposite order: a restore loses an ordinary report, and the thief revokes the device
+before the next poll. The status then read as done, without a hold. Now every report sets `is_reported`, and its disappearance is the only sign, in the SDK, `korvel admin` and the console. Jobs read the device's row, and never had the bug.
+The inverse, `is_unreported`, fails for the statuses that 0.3.0 has stored, which would read as reports. The SDK remembers the report apart from the status, because a push can replace that before a watcher looks.
 
 ## Result
 

@@ -183,7 +183,7 @@ func (s *adminSession) followTargets(
 			if getAdminExitCode(err) == adminExitNotFound {
 				target.status = nil
 				return nil, newAdminError(adminExitIncomplete, "a restore has lost the revocation, so the device has access again; revoke it again")
-			} else if err == nil && target.status.IsReportedLate && !status.IsReportedLate {
+			} else if err == nil && target.status.IsReported && !status.IsReported {
 				target.status = nil
 				return nil, newAdminError(adminExitIncomplete, "a restore has lost the report and its recovery hold; revoke the device again")
 			}

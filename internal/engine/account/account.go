@@ -121,6 +121,8 @@ type Account struct {
 	ranges           []*korvelv1.GenerationRange
 	reservationCount int
 	revocations      map[credential.DeviceID]*korvelv1.RevocationStatus
+	// reportedIDs are the devices of which a status has had IsReported.
+	reportedIDs map[credential.DeviceID]bool
 	// lastResortSequence is the latest head at which the service had a current last-resort KeyPackage.
 	lastResortSequence uint64
 	// doneCount is the count of the latest revocation that was done at the membership cursor.

@@ -30,13 +30,13 @@ func (a *Account) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 }
 
 // FindRevocation returns the known status of the revocation of id, or else the service's. It trusts no known
-// acknowledgement, which may precede a late report.
+// status that may precede a late report.
 func (a *Account) FindRevocation(ctx context.Context, id credential.DeviceID) (*korvelv1.RevocationStatus, error) {
-	if status := a.getRevocationStatus(id); status != nil && !status.Acknowledged {
+	if status := a.getRevocationStatus(id); status.GetIsReported() && !status.Acknowledged {
 		return status.CloneVT(), nil
 	}
 	status, err := a.readRevocation(ctx, id, false)
-	if status.GetIsReportedLate() { // The service may not push it, and WatchRevocation must notice its loss.
+	if status.GetIsReported() { // The service may not push it, and WatchRevocation must notice its loss.
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.applyRevocationStatus(status.CloneVT())
@@ -79,6 +79,10 @@ func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 	}
 	if a.revocations == nil {
 		a.revocations = map[credential.DeviceID]*korvelv1.RevocationStatus{}
+		a.reportedIDs = map[credential.DeviceID]bool{}
+	}
+	if status.IsReported {
+		a.reportedIDs[credential.DeviceID(status.DeviceKey)] = true
 	}
 	known := a.revocations[credential.DeviceID(status.DeviceKey)]
 	isNewer := !known.GetDone() && (status.Acknowledged || !known.GetAcknowledged()) && (status.Sealed || !known.GetSealed()) &&
@@ -91,6 +95,8 @@ func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 	}
 	if status.IsReportedLate != known.GetIsReportedLate() {
 		isNewer = status.IsReportedLate
+	} else if status.IsReported != known.GetIsReported() { // Only a restore explains the difference.
+		isNewer = true
 	}
 	if isNewer {
 		a.revocations[credential.DeviceID(status.DeviceKey)] = status
@@ -99,6 +105,17 @@ func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 
 func (a *Account) getRevocationStatus(id credential.DeviceID) *korvelv1.RevocationStatus {
 	return readLocked(a, func() *korvelv1.RevocationStatus { return a.revocations[id] })
+}
+
+// getWatchedStatus returns the known status of id, or ErrRevocationLost if it lacks a report that an earlier one had.
+func (a *Account) getWatchedStatus(id credential.DeviceID) (*korvelv1.RevocationStatus, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status := a.revocations[id]
+	if a.reportedIDs[id] && !status.GetIsReported() {
+		return nil, failure.ErrRevocationLost
+	}
+	return status, nil
 }
 
 // GetRevocation returns the service's status of the revocation of id, with the pending groups and
@@ -119,7 +136,7 @@ func (a *Account) readRevocation(ctx context.Context, id credential.DeviceID, is
 
 // WatchRevocation waits until id is revoked and the service reports that as done (I6). It passes
 // each status, without the pending groups, to report, which may be nil. It returns ErrRevocationLost if a
-// restore has lost the revocation or its late report.
+// restore has lost the revocation or its report.
 func (a *Account) WatchRevocation(
 	ctx context.Context, id credential.DeviceID, report func(*korvelv1.RevocationStatus),
 ) (*korvelv1.RevocationStatus, error) {
@@ -133,7 +150,9 @@ func (a *Account) WatchRevocation(
 	var reported *korvelv1.RevocationStatus
 	for isOvertaken := false; ; {
 		changed := a.changed.GetChannel()
-		if status := a.getRevocationStatus(id); status != reported {
+		if status, err := a.getWatchedStatus(id); err != nil {
+			return reported.CloneVT(), err
+		} else if status != reported {
 			if reported = status; report != nil {
 				report(status.CloneVT())
 			}
@@ -172,7 +191,7 @@ func (a *Account) pollRevocation(ctx context.Context, id credential.DeviceID) er
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if earlier.GetIsReportedLate() && !status.IsReportedLate {
+	if earlier.GetIsReported() && !status.IsReported {
 		a.revocations[id] = status
 		return failure.ErrRevocationLost
 	}

@@ -34,11 +34,11 @@ func (e *editor) recordLateReport(row *accountpb.DeviceRow) {
 	}
 	for _, status := range e.Revocations {
 		if bytes.Equal(status.DeviceKey, row.Device.Key) {
-			status.IsReportedLate = true
+			status.IsReported, status.IsReportedLate = true, true
 		}
 	}
 	if row.FinalStatus != nil {
-		row.FinalStatus.IsReportedLate = true
+		row.FinalStatus.IsReported, row.FinalStatus.IsReportedLate = true, true
 	}
 	e.UnacknowledgedReportKeys, e.change.HasLateReport = append(e.UnacknowledgedReportKeys, row.Device.Key), true
 	e.markVisibleChange()

@@ -95,6 +95,25 @@ func TestSelfRevocationHoldsNoRecovery(t *testing.T) {
 	f.requireSuccess(f.recoverAccount("new"))
 }
 
+func TestReportSetsIsReported(t *testing.T) {
+	f := newFixture(t)
+	backup := f.store.Clone()
+	f.reportDevice("laptop", "laptop")
+	requireEqual(t, "is_reported after a self-revocation", f.getStatus("laptop").IsReported, false)
+	f.reportDevice("phone", "laptop")
+	f.reportDevice("phone", "tablet")
+	f.reportDevice("", "phone")
+	requireReports := func() {
+		t.Helper()
+		for _, device := range []string{"laptop", "tablet", "phone"} {
+			requireEqual(t, "is_reported of "+device, f.getStatus(device).IsReported, true)
+		}
+	}
+	requireReports()
+	f.restoreBackup(backup, 0) // The ledger has the reports.
+	requireReports()
+}
+
 func TestReportToAnEarlierReleaseHoldsRecoveryForAWeek(t *testing.T) {
 	f := newFixture(t)
 	revoke := &accountpb.Command_Revoke{Revoke: &accountpb.Revoke{DeviceKey: []byte("tablet")}}

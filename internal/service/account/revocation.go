@@ -94,6 +94,7 @@ func (e *editor) recordRevocation(row *accountpb.DeviceRow) {
 	e.refillQuotas()
 	e.Revocations = append(e.Revocations, &korvelv1.RevocationStatus{
 		RevocationCount: e.RevocationCount, DeviceKey: key, ReportedUnixMs: e.unixMs, JobId: e.caller.GetJobId(),
+		IsReported: isReported(row.Device) && e.store.GetCommandVersion() >= shard.Version4,
 	})
 
 	state := e.editShardState()

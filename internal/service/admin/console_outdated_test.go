@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"encoding/base64"
 	"fmt"
 )
 
@@ -55,6 +56,19 @@ func testReviewIsHiddenForAnotherUser(p consolePage) {
 	p.EvaluateScript("location.hash = location.hash.replace('user=reviewed', 'user=reviewed-first')")
 	p.WaitForText("#user", "reviewed-first")
 	p.waitUntilHidden("#review")
+}
+
+// The page has seen an unacknowledged report that the service lacks, as after a restore.
+func testLostReportIsShownAfterSelfRevocation(p consolePage) {
+	laptop := p.enrolUser("restored")
+	p.openUser("restored")
+	key := laptop.ID()
+	p.EvaluateScript(fmt.Sprintf(`void import(new URL("lost_revocations.js", document.querySelector("script[type=module]").src))
+		.then((module) => module.watchRevocation("restored", { deviceKey: %q, acknowledged: false, isReported: true }))`,
+		base64.StdEncoding.EncodeToString(key[:])))
+	p.WaitForText("#revocations", "A restore has lost the revocation")
+	p.requireSuccess(laptop.Revoke(p.ctx, laptop.ID()))
+	p.WaitForText("#revocations", "A restore has lost the report")
 }
 
 func testSecondTapCannotConfirm(p consolePage) {

@@ -35,6 +35,7 @@ func TestConsole(t *testing.T) {
 		{"undo with the previous time", testUndoIsUnavailableWithPreviousTime},
 		{"incomplete time", testUndoRefusesIncompleteTime},
 		{"review of another user", testReviewIsHiddenForAnotherUser},
+		{"lost report", testLostReportIsShownAfterSelfRevocation},
 		{"double tap", testSecondTapCannotConfirm},
 		{"unanswered panel", testUnansweredPanelIsMarked},
 		{"slow search", testSlowSearchDoesNotDelayAccount},

@@ -115,6 +115,37 @@ func TestReporterLearnsThatARestoreHasLostItsLateReport(t *testing.T) {
 	s.requireErrorIs(err, engine.ErrRevocationLost)
 }
 
+func TestSelfRevocationAfterARestoreDoesNotHideALostReport(t *testing.T) {
+	for name, isReportLost := range map[string]bool{"lost report": true, "no report": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newRestoreScenario(t)
+			phone := s.linkDevice("phone", func(config *engine.Config) { config.Hooks.DisableRefresh = true })
+			s.laptop.Disconnect()
+			rollBack := s.createBackup()
+			if isReportLost {
+				s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+			}
+			phone.Disconnect()
+			rollBack((*localcluster.Node).EraseArchive)
+			s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
+			s.laptop.Connect()
+			s.requireSuccess(s.laptop.Revoke(s.ctx, s.laptop.ID()))
+			phone.Connect()
+			if isReportLost {
+				for range 2 { // The first watcher does not consume the error.
+					_, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
+					s.requireErrorIs(err, engine.ErrRevocationLost)
+				}
+				s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+			}
+			status, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
+			if err != nil || status.IsReported != isReportLost {
+				t.Fatalf("WatchRevocation returned %v, %v; expected is_reported %t", status, err, isReportLost)
+			}
+		})
+	}
+}
+
 func TestRefreshPassesPendingRemovalsWithoutTheArchive(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone, removed := s.linkDevice("phone"), s.enrolUser("removed")

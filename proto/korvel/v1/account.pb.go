@@ -1188,10 +1188,13 @@ type RevocationStatus struct {
 	// The RevocationJob that has recorded the revocation, if any.
 	JobId string `protobuf:"bytes,38,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// The device was reported after it had revoked itself, or a restore had revoked it. acknowledged and done are then false
-	// until no restore can lose that report. If is_reported_late becomes false again, a restore has lost it.
+	// until no restore can lose that report.
 	IsReportedLate bool `protobuf:"varint,46,opt,name=is_reported_late,json=isReportedLate,proto3" json:"is_reported_late,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The opposite of Device.is_unreported, except that it is false for a report from before 0.4.0.
+	// If is_reported becomes false again, a restore has lost the report and its recovery hold.
+	IsReported    bool `protobuf:"varint,47,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationStatus) Reset() {
@@ -1346,6 +1349,13 @@ func (x *RevocationStatus) GetJobId() string {
 func (x *RevocationStatus) GetIsReportedLate() bool {
 	if x != nil {
 		return x.IsReportedLate
+	}
+	return false
+}
+
+func (x *RevocationStatus) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
 	}
 	return false
 }
@@ -3402,7 +3412,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\xf0\x05\n" +
+	"\rAWAITING_SEAL\x10\x05\"\x91\x06\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -3423,7 +3433,9 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01\x12.\n" +
 	"\x06review\x18- \x01(\v2\x11.korvel.v1.ReviewH\x01R\x06review\x88\x01\x01\x12\x15\n" +
 	"\x06job_id\x18& \x01(\tR\x05jobId\x12(\n" +
-	"\x10is_reported_late\x18. \x01(\bR\x0eisReportedLateB\x1a\n" +
+	"\x10is_reported_late\x18. \x01(\bR\x0eisReportedLate\x12\x1f\n" +
+	"\vis_reported\x18/ \x01(\bR\n" +
+	"isReportedB\x1a\n" +
 	"\x18_membership_change_countB\t\n" +
 	"\a_review\"\xa2\x03\n" +
 	"\x06Review\x12\x1d\n" +

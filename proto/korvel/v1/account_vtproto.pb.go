@@ -253,6 +253,7 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 	r.Review = m.Review.CloneVT()
 	r.JobId = m.JobId
 	r.IsReportedLate = m.IsReportedLate
+	r.IsReported = m.IsReported
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1630,6 +1631,18 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReported {
+		i--
+		if m.IsReported {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.IsReportedLate {
 		i--
@@ -3838,6 +3851,9 @@ func (m *RevocationStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsReportedLate {
+		n += 3
+	}
+	if m.IsReported {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6487,6 +6503,26 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReportedLate = bool(v != 0)
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReported", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReported = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

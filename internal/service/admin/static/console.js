@@ -135,7 +135,7 @@ async function loadAccount(user, beforeCursor) {
     shownAccount = account;
     updateWarning();
     updateElement("revocations", { account, statuses, lostKeys }, () =>
-      [...lostKeys.map(renderLostRevocation), ...statuses.map((status) => renderRevocation(account, status))]);
+      [...lostKeys.map((key) => renderLostRevocation(key, revocations)), ...statuses.map((status) => renderRevocation(account, status))]);
     updateElement("audit", { page, route: { user } }, renderAuditLog);
     return statuses.every((status) => status.done) ? idlePollMs : pendingPollMs;
   };
