@@ -89,6 +89,39 @@ func TestRevocationUnderANewNamePublishesItWithoutWaiting(t *testing.T) {
 	})
 }
 
+// The account's shard fails just after a link under a new name, which the provider then gives to another person.
+func TestEnrolmentDoesNotOverlookTheNewNameOfALink(t *testing.T) {
+	for _, losesKeys := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost keys ", losesKeys), func(t *testing.T) {
+			runWithAccountShards(t, directoryShardCount, func(f *fixture) {
+				newName, tablet := f.findName("renamed", accountShard), newTestDevice()
+				f.cluster.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
+					if losesKeys && method == saveDirectoryKeys.Method {
+						return shardtest.DropRequest
+					}
+					return shardtest.NoFault
+				})
+				keyPackage := mustSucceed(virtualclient.CreateJoinRequest(tablet.privateKey)).KeyPackage
+				link := &korvelv1.RequestLinkRequest{
+					SignIn: buildSignIn(newName+"="+testUser, korvelv1.SignIn_LINK, tablet), KeyPackage: keyPackage.Marshal(),
+				}
+				response := f.callAsUser(testUser, tablet, &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: link}})
+				if refusal := response.GetError(); refusal != nil {
+					requireEqual(f, "the link's code", refusal.Code, korvelv1.Error_UNAVAILABLE)
+				} else {
+					f.commitInner(f.phone, f.phone.buildCommit(virtualclient.InnerChange{Add: keyPackage}), 0)
+				}
+				entry := mustSucceed(f.cluster.Service(accountShard).(*service).readDirectoryEntry(testUser))
+				holdsName := account.HoldsName(entry, newName)
+				requireEqual(f, "the account holds the name, or the keys are lost", holdsName || losesKeys, true)
+				f.cluster.SetAvailable(accountShard, false)
+				f.cluster.SetInterceptor(nil)
+				requireEqual(f, "two accounts hold the name", holdsName && f.enrolSubject(newName, f.findName("other", accountShard)) == 0, false)
+			})
+		})
+	}
+}
+
 // S11. After a change of provider, a sign-in may bind the account to a new subject. The account's shard fails just
 // afterwards, and the provider renames the person.
 func TestSubjectOfAReboundAccountGetsNoSecondAccount(t *testing.T) {

@@ -66,7 +66,11 @@ func (c deviceCall) verifySignIn(
 	} else if !isOwner {
 		return verified, c.checkOwnAccount(verified, action)
 	} else if isRenamed {
-		err = c.claimName(c.ctx, verified)
+		// An enrolment under the new name must not skip this shard once the account has that name.
+		err = c.publishKeys(c.ctx, account.ListRequestKeys(&servicepb.LookupRequest{Name: verified.Binding.Name}))
+		if err == nil {
+			err = c.claimName(c.ctx, verified)
+		}
 	}
 	if err == nil {
 		err = c.publishSubject(c.ctx, entry, verified)
