@@ -62,5 +62,6 @@ requests as an administrator, and store deactivations that lock out the help des
 
 - A gateway that has seen a recent token can reuse it, unless that is [bound to a key](bound-tokens.md).
 - A gateway vouches for devices, so it can make a device leave a group.
-- It could also make one revoke itself, which cannot be undone. The SDK now signs that request. The gateway reports the client version, so the shard goes by the highest one that it has stored for the device.
-  The SDK of 0.3.0 signs nothing, so its devices stay exposed. Refusing their request would leave a device active whose user has asked to revoke it.
+- It could also make one revoke itself, which cannot be undone. The SDK now signs that request.
+  I first exempted the devices of 0.3.0, which sign nothing, because a refusal leaves a device active whose user has asked to revoke it. But that user gets an error, and has a sibling, the help desk and the data nodes,
+  whereas the exemption let a gateway revoke every such device of the cluster. An unsigned request through a gateway is now always refused.

@@ -22,12 +22,3 @@ func FindOutdatedUsers(reader shard.Reader, query *servicepb.ClientVersionQuery)
 	}
 	return result, nil
 }
-
-// CheckSelfRevocation takes a request that a gateway makes in the name of its device. The stored client version never
-// falls, so a gateway cannot pass a device off as one of 0.3.0, which signs nothing.
-func CheckSelfRevocation(reader shard.Reader, user string, request *korvelv1.RevokeRequest) error {
-	if getDevice(reader, user, request.DeviceKey).GetDevice().GetClientVersion() < korvelv1.ClientVersion4 || request.IsSigned() {
-		return nil
-	}
-	return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "signature is not that of device %x, which revokes itself", request.DeviceKey)
-}

@@ -167,4 +167,8 @@ func testGatewayGetsNoCredential(g compromisedGateway) {
 			g.Errorf("the device's own request returned %v, expected a credential of its key", response)
 		}
 	}
+
+	revocation := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: deviceKey}}}
+	g.expectCode("an unsigned revocation", &servicepb.DeviceRequest{Caller: caller, Request: revocation}, korvelv1.Error_PERMISSION_DENIED)
+	mustSucceed(g.OpenSession("kofi", privateKey, g.Cluster.Nodes()[0].ClientAddress).Call(g.ctx, revocation))
 }

@@ -2528,8 +2528,8 @@ type RevokeRequest struct {
 	InnerCommit *InnerCommitRequest `protobuf:"bytes,3,opt,name=inner_commit,json=innerCommit,proto3" json:"inner_commit,omitempty"`
 	// The reply is the AccountUpdate for these cursors, read after the revocation.
 	Sync *SyncAccountRequest `protobuf:"bytes,4,opt,name=sync,proto3" json:"sync,omitempty"`
-	// For a device that revokes itself: its Ed25519 signature of "korvel revocation of this device". Through a
-	// gateway-only node, it is required of a device that has ever announced client_version 4.
+	// For a device that revokes itself: its Ed25519 signature of "korvel revocation of this device". It is required
+	// through a gateway-only node.
 	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

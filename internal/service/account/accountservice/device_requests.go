@@ -194,11 +194,10 @@ func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Res
 		if signIn, err = c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
 			return c.answerIfReported(request, err)
 		}
-	} else if c.isFromGateway && c.caller.Administrator == "" {
-		err := c.replica.View(func(reader shard.Reader) error { return account.CheckSelfRevocation(reader, c.caller.User, request) })
-		if err != nil {
-			return nil, err
-		}
+	} else if c.isFromGateway && c.caller.Administrator == "" && !request.IsSigned() {
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"signature is not that of device %x, so a gateway could have made the request: use the SDK of 0.4.0, or the address of a data node",
+			request.DeviceKey)
 	}
 	command := &accountpb.Revoke{SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceKey: request.DeviceKey}
 	if request.InnerCommit != nil {
