@@ -41,17 +41,27 @@ func TestFaultUndoReversesAColleaguesLeave(t *testing.T) {
 	runWithControl(t, defaultCluster, func(t *testing.T, c *cluster, hasTrigger bool) {
 		phone, bob := c.enrolUser("alice"), c.enrolUser("bob")
 		laptop := phone.linkDevice("laptop")
-		id := phone.createGroup(bob)
-		laptop.syncGroup(id)
-		phone.stopInstance(false)
-		laptop.stopInstance(false)
-		harness.RequireSuccess(t, "LeaveGroup", bob.instance.Load().LeaveGroup(c.createContext(), id))
-		since := time.Now()
-		laptop.openDevice()
-		if hasTrigger {
-			laptop.removeMember(id, bob.user)
-		} else {
-			laptop.sendMessage(id, "commits the leave")
+		var id device.GroupID
+		var since time.Time
+		for attempt := 1; ; attempt++ {
+			id = phone.createGroup(bob)
+			laptop.syncGroup(id)
+			phone.stopInstance(false)
+			laptop.stopInstance(false)
+			harness.RequireSuccess(t, "LeaveGroup", bob.instance.Load().LeaveGroup(c.createContext(), id))
+			since = time.Now()
+			laptop.openDevice()
+			if !hasTrigger {
+				laptop.sendMessage(id, "commits the leave")
+				break
+			}
+			_, err := laptop.instance.Load().RemoveMembers(c.createContext(), id, bob.user)
+			if !errors.Is(err, device.ErrNotMember) || attempt == 20 {
+				harness.RequireSuccess(t, "RemoveMembers", err)
+				break
+			}
+			// The laptop's background commit of the leave, which has a random delay, came first. So this group lacks the trigger.
+			phone.openDevice()
 		}
 		harness.RequireSuccess(t, "LeaveGroup", laptop.instance.Load().LeaveGroup(c.createContext(), id))
 		laptop.revokeAsAdministrator()
