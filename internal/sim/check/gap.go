@@ -152,7 +152,7 @@ func (c *checker) checkGaps(stream *history.Stream) {
 			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
 			}
-			if sequence < g.findRecovery(c.devices[stream.Device]) {
+			if c.precedesRecovery(g, c.devices[stream.Device], sequence) {
 				cause = GapLostDevices
 			}
 			if c.GapCounts[cause]++; c.isViolated("P7", cause != GapUnexplained) {

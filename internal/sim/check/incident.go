@@ -110,16 +110,16 @@ func (c *checker) checkIncidentGroup(incident *history.Incident, g *group) {
 	c.Incident.CommitCount += len(commitSequences)
 }
 
-// findRecovery returns the sequence at which a recovered device got its leaf in g, or zero. It holds no key of an
-// earlier message.
-func (g *group) findRecovery(device *history.Device) uint64 {
-	if !device.GetIsRecovered() {
-		return 0
+// precedesRecovery reports whether the message at sequence precedes the first leaf of a recovered device, which holds
+// no earlier key. Recover joins every group, so no message that was sent after its return does.
+func (c *checker) precedesRecovery(g *group, device *history.Device, sequence uint64) bool {
+	if device.GetRecovered() == 0 || c.getEarliestAppend(g, sequence, device.Worker) > device.Recovered {
+		return false
 	}
 	for _, leaf := range g.leavesByUser[device.User] {
 		if !leaf.Removed && leaf.RevocationCount > 0 {
-			return leaf.Sequence
+			return sequence < leaf.Sequence
 		}
 	}
-	return 0
+	return false
 }

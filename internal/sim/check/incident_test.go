@@ -26,7 +26,7 @@ func TestIncidentChecks(t *testing.T) {
 	}
 	// recoverAtRefresh makes the sibling a recovered device, which reports the messages up to lastSequence as a gap.
 	recoverAtRefresh := func(h *H, lastSequence uint64) {
-		h.Devices[siblingDevice].IsRecovered = true
+		h.Devices[siblingDevice].Recovered = 260
 		h.Streams[0].Gaps, h.Streams[0].Runs = []*history.Span{{First: 3, Last: lastSequence}}, nil
 	}
 	for name, test := range map[string]struct {
@@ -46,6 +46,14 @@ func TestIncidentChecks(t *testing.T) {
 			recoverAtRefresh(h, 3)
 			h.Streams[0].Runs = []*history.Span{{First: 5, Last: 5, Count: 1}}
 		}, ""},
+		"loss before the recovery": {func(h *H) {
+			recoverAtRefresh(h, 3)
+			h.Streams[0].Gaps, h.Streams[0].Runs = nil, []*history.Span{{First: 5, Last: 5, Count: 1}}
+		}, "neither the message at sequence 3"},
+		"join after Recover has returned": {func(h *H) {
+			recoverAtRefresh(h, 3)
+			h.Devices[siblingDevice].Recovered = 15
+		}, "readable messages, the first at 3"},
 		"gap after the recovery":  {func(h *H) { recoverAtRefresh(h, 5) }, "readable messages, the first at 5"},
 		"loss after the recovery": {func(h *H) { recoverAtRefresh(h, 3) }, "neither the message at sequence 5"},
 	} {

@@ -57,7 +57,7 @@ func containsSequence(spans []*history.Span, sequence uint64) bool {
 // delivered or reported as a gap.
 func (c *checker) checkCompleteness(device *history.Device, g *group, stream *history.Stream) {
 	for _, membership := range g.listMemberships(device.User) {
-		for _, sequence := range g.listMessages(max(membership.First, g.findRecovery(device)), membership.Last) {
+		for _, sequence := range g.listMessages(membership.First, membership.Last) {
 			if !containsSequence(stream.GetRuns(), sequence) && !containsSequence(stream.GetGaps(), sequence) {
 				c.addViolation("P7", "group %d: device %d got neither the message at sequence %d nor a gap (member from %d to %d)",
 					g.Group, device.Index, sequence, membership.First, membership.Last)

@@ -459,8 +459,8 @@ type Device struct {
 	StateDigest uint64 `protobuf:"fixed64,6,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	// A background device that was connected throughout the measured phase.
 	IsOnline bool `protobuf:"varint,38,opt,name=is_online,json=isOnline,proto3" json:"is_online,omitempty"`
-	// The device has recovered the account of a user who had lost every device.
-	IsRecovered   bool `protobuf:"varint,39,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	// When Recover returned, if the device has recovered the account of a user who had lost every device.
+	Recovered     int64 `protobuf:"varint,40,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,11 +544,11 @@ func (x *Device) GetIsOnline() bool {
 	return false
 }
 
-func (x *Device) GetIsRecovered() bool {
+func (x *Device) GetRecovered() int64 {
 	if x != nil {
-		return x.IsRecovered
+		return x.Recovered
 	}
-	return false
+	return 0
 }
 
 // Attempt is one transmission of a request.
@@ -2582,7 +2582,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1e.korvel.sim.Placement.ReplicasR\x05value:\x028\x01\"2\n" +
 	"\bInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xdf\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xda\x01\n" +
 	"\x06Device\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\rR\x04user\x12\x16\n" +
@@ -2590,8 +2590,8 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x12\x16\n" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12!\n" +
 	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\x12\x1b\n" +
-	"\tis_online\x18& \x01(\bR\bisOnline\x12!\n" +
-	"\fis_recovered\x18' \x01(\bR\visRecovered\"\x80\x04\n" +
+	"\tis_online\x18& \x01(\bR\bisOnline\x12\x1c\n" +
+	"\trecovered\x18( \x01(\x03R\trecovered\"\x80\x04\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12;\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1d.korvel.sim.Attempt.OperationR\toperation\x12\x14\n" +

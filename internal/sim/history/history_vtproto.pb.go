@@ -229,7 +229,7 @@ func (m *Device) CloneVT() *Device {
 	r.Killed = m.Killed
 	r.StateDigest = m.StateDigest
 	r.IsOnline = m.IsOnline
-	r.IsRecovered = m.IsRecovered
+	r.Recovered = m.Recovered
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1306,17 +1306,12 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRecovered {
-		i--
-		if m.IsRecovered {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Recovered != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recovered))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xb8
+		dAtA[i] = 0xc0
 	}
 	if m.IsOnline {
 		i--
@@ -3375,8 +3370,8 @@ func (m *Device) SizeVT() (n int) {
 	if m.IsOnline {
 		n += 3
 	}
-	if m.IsRecovered {
-		n += 3
+	if m.Recovered != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recovered))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5382,11 +5377,11 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOnline = bool(v != 0)
-		case 39:
+		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovered", wireType)
 			}
-			var v int
+			m.Recovered = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5396,12 +5391,11 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Recovered |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,8 +94,8 @@ type simulatedDevice struct {
 	isSibling bool
 	// isReturning marks an offline device that connects and is checked after the measured phase.
 	isReturning bool
-	// isRecovered marks an online device that has recovered its account in the measured phase.
-	isRecovered bool
+	// recoveryTime is when Recover returned, for an online device that has recovered its account in the measured phase.
+	recoveryTime int64
 	// sendsProbes marks a derived device that connects in verification even if it is offline.
 	sendsProbes bool
 	// reconnectMutex is held from Disconnect until reconnectCount has been incremented.
@@ -229,7 +229,7 @@ func (d *simulatedDevice) getStream(group uint64) *stream {
 // recordFinalState writes entry, which describes d, and d's streams with their final states.
 func (d *simulatedDevice) recordFinalState(entry *history.Device, states []observe.GroupState) {
 	entry.Index, entry.User, entry.Worker = uint32(d.index), uint32(d.user), uint32(d.worker.WorkerIndex)
-	entry.IsOnline, entry.IsRecovered = d.isOnline && !d.isRecovered, d.isRecovered
+	entry.IsOnline, entry.Recovered = d.isOnline && d.recoveryTime == 0, d.recoveryTime
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
 	for _, state := range states {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/sim/history"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -34,7 +35,7 @@ func (w *worker) runEnrolments(ctx context.Context, start time.Time) []*simulate
 	var devices []*simulatedDevice
 	for index, user := range w.plan.IncidentUsers[:incident.RecoveryCount] {
 		if w.isLocal(int(user)) {
-			d := &simulatedDevice{worker: w, index: w.plan.DeviceCount + index, user: int(user), isOnline: true, isRecovered: true}
+			d := &simulatedDevice{worker: w, index: w.plan.DeviceCount + index, user: int(user), isOnline: true}
 			devices = append(devices, d)
 			scheduleCall(index, incident.RecoveryCount, d.recoverAccount)
 		}
@@ -60,6 +61,7 @@ func (d *simulatedDevice) recoverAccount(ctx context.Context, scheduled time.Tim
 	}
 	recovered, err := engine.Recover(ctx, config)
 	if err == nil {
+		d.recoveryTime = history.GetTime()
 		d.setDevice(recovered)
 	}
 	w.metrics.addEnrolment("recover", w.metrics.summary.Recoveries, time.Since(scheduled), err)

@@ -123,7 +123,7 @@ func (v *verifier) getSurvivingKey(user int) ed25519.PrivateKey {
 	case v.plan.IsRevoked(user):
 		return v.findRevocation(user).siblings[0].privateKey
 	case planned.LostCount == planned.DeviceCount:
-		return v.listDevices(func(d *simulatedDevice) bool { return d.isRecovered && d.user == user })[0].PrivateKey()
+		return v.listDevices(func(d *simulatedDevice) bool { return d.recoveryTime != 0 && d.user == user })[0].PrivateKey()
 	}
 	return v.getFirstDevice(user).PrivateKey()
 }
