@@ -23,9 +23,9 @@ The same copy covers the accounts of earlier releases. Until it has arrived, the
   If its shard fails in between, an enrolment acts as if that sign-in had not happened yet, as it does for any rename that no sign-in has shown.
 - Treating a new subject like a new name. After that failure and a rename, the subject got a second account. Now the subject's record precedes the binding. A revocation waits up to 2 s for it,
   and then applies without binding. Marking the shards that have unbound accounts instead would have made one dormant account block enrolments again.
-- Publishing every new name afterwards. A link or recovery under a new name needs that name's shard anyway, so it now publishes first. A revocation still does not: it would wait up to 2 s for each renamed user
-  whose name's shard is down, and then forget the name. What remains is a former holder that is not marked. `AddMembers` then selects the new holder if the name is its ID, and is otherwise refused as ambiguous.
-  That is not harmless: if the new holder is deactivated or renamed, the name can mean the former one again.
+- Publishing every new name afterwards. A link or recovery under a new name needs that name's shard anyway, so it now publishes first. A revocation at first did not, which could leave a former holder unmarked:
+  if the new holder was then deactivated or renamed, the name meant the former one again. A name is now treated like a subject. A renamed user's revocation waits up to 2 s if the name's shard is down,
+  and the name is then learnt at the next sign-in, like any other rename. Recording it after the outage was not built: by then the name may have passed on, which is the same bug.
 - Treating a new cluster as complete from the start. An empty shard cannot tell whether the others were created by an earlier release.
 
 ## Result

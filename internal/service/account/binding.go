@@ -125,7 +125,7 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 }
 
 func (e *editor) recordSignIn(signIn *servicepb.VerifiedSignIn) {
-	if signIn.IsSubjectUnpublished {
+	if signIn.IsBindingUnpublished {
 		return
 	}
 	if e.IsNameReassigned && e.store.GetCommandVersion() >= shard.Version3 { // The name may have returned to its owner.

@@ -112,8 +112,8 @@ type VerifiedSignIn struct {
 	// Only in a recovery: the subject owns no account, and the caller's has lost its creation and has the name as its ID,
 	// perhaps numbered. An approval then binds it.
 	ClaimsLostAccount bool `protobuf:"varint,20,opt,name=claims_lost_account,json=claimsLostAccount,proto3" json:"claims_lost_account,omitempty"`
-	// The subject's shard has no record that the account's shard may have it, so the account keeps its binding.
-	IsSubjectUnpublished bool `protobuf:"varint,21,opt,name=is_subject_unpublished,json=isSubjectUnpublished,proto3" json:"is_subject_unpublished,omitempty"`
+	// The shard of the subject or of the name has no record that the account's shard may have it, so the account keeps its binding.
+	IsBindingUnpublished bool `protobuf:"varint,21,opt,name=is_binding_unpublished,json=isBindingUnpublished,proto3" json:"is_binding_unpublished,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -197,9 +197,9 @@ func (x *VerifiedSignIn) GetClaimsLostAccount() bool {
 	return false
 }
 
-func (x *VerifiedSignIn) GetIsSubjectUnpublished() bool {
+func (x *VerifiedSignIn) GetIsBindingUnpublished() bool {
 	if x != nil {
-		return x.IsSubjectUnpublished
+		return x.IsBindingUnpublished
 	}
 	return false
 }
@@ -653,7 +653,7 @@ const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\x123\n" +
 	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\x12.\n" +
 	"\x13claims_lost_account\x18\x14 \x01(\bR\x11claimsLostAccount\x124\n" +
-	"\x16is_subject_unpublished\x18\x15 \x01(\bR\x14isSubjectUnpublished\"\x97\x01\n" +
+	"\x16is_binding_unpublished\x18\x15 \x01(\bR\x14isBindingUnpublished\"\x97\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +

@@ -59,7 +59,7 @@ func (m *VerifiedSignIn) CloneVT() *VerifiedSignIn {
 	r.IsNamePermanent = m.IsNamePermanent
 	r.NeedsApprovalToBind = m.NeedsApprovalToBind
 	r.ClaimsLostAccount = m.ClaimsLostAccount
-	r.IsSubjectUnpublished = m.IsSubjectUnpublished
+	r.IsBindingUnpublished = m.IsBindingUnpublished
 	if rhs := m.StandardSubjectDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -348,9 +348,9 @@ func (m *VerifiedSignIn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsSubjectUnpublished {
+	if m.IsBindingUnpublished {
 		i--
-		if m.IsSubjectUnpublished {
+		if m.IsBindingUnpublished {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -929,7 +929,7 @@ func (m *VerifiedSignIn) SizeVT() (n int) {
 	if m.ClaimsLostAccount {
 		n += 3
 	}
-	if m.IsSubjectUnpublished {
+	if m.IsBindingUnpublished {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1493,7 +1493,7 @@ func (m *VerifiedSignIn) UnmarshalVT(dAtA []byte) error {
 			m.ClaimsLostAccount = bool(v != 0)
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSubjectUnpublished", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBindingUnpublished", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1510,7 +1510,7 @@ func (m *VerifiedSignIn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsSubjectUnpublished = bool(v != 0)
+			m.IsBindingUnpublished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

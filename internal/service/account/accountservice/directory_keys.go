@@ -18,8 +18,8 @@ const (
 	maxKeysPerCall = 1024
 	// shardLookupTimeout is the time after which a lookup checks whether it needs the shard that has not answered.
 	shardLookupTimeout = 500 * time.Millisecond
-	// subjectPublicationTimeout is the time after which a revocation proceeds without binding the account to a new subject.
-	subjectPublicationTimeout = 2 * time.Second
+	// publicationTimeout is the time after which a revocation proceeds without recording a new subject or name.
+	publicationTimeout = 2 * time.Second
 )
 
 var (
@@ -64,13 +64,17 @@ func (s *service) areKeysAbsent(ctx context.Context, source shard.ID, keys [][]b
 	return true
 }
 
-// publishSubject precedes a command that may bind the account of entry, which may be nil, to the subject of signIn.
-// Otherwise an enrolment of that subject could skip this shard, and create a second account.
-func (s *service) publishSubject(ctx context.Context, entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn) error {
-	if bytes.Equal(entry.GetBinding().GetSubjectDigest(), signIn.Binding.SubjectDigest) {
-		return nil
+// publishBinding precedes a command that may give the account of entry, which may be nil, the subject and the name of
+// signIn. Otherwise an enrolment could skip this shard, and create a second account of that subject or holder of that name.
+func (s *service) publishBinding(ctx context.Context, entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn) error {
+	var keys [][]byte
+	if entry == nil || !account.HoldsName(entry, signIn.Binding.Name) {
+		keys = account.ListRequestKeys(&servicepb.LookupRequest{Name: signIn.Binding.Name})
 	}
-	return s.publishKeys(ctx, [][]byte{signIn.Binding.SubjectDigest})
+	if !bytes.Equal(entry.GetBinding().GetSubjectDigest(), signIn.Binding.SubjectDigest) {
+		keys = append(keys, signIn.Binding.SubjectDigest)
+	}
+	return s.publishKeys(ctx, keys)
 }
 
 // publishKeys returns once the other shards have recorded that an account of this shard may have keys.

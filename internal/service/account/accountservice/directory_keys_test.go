@@ -74,19 +74,58 @@ func TestEnrolmentNeedsOnlyTheShardsThatMayHaveItsNameOrSubject(t *testing.T) {
 	})
 }
 
-func TestRevocationUnderANewNamePublishesItWithoutWaiting(t *testing.T) {
+func (f *fixture) holdsName(name string) bool {
+	return account.HoldsName(mustSucceed(f.cluster.Service(accountShard).(*service).readDirectoryEntry(testUser)), name)
+}
+
+func TestRevocationUnderANewNameNeedsNoOtherShard(t *testing.T) {
 	runWithAccountShards(t, directoryShardCount, func(f *fixture) {
 		newName := f.findName("renamed", accountShard)
 		requireEqual(f, "the name is absent at first", f.isNameAbsent(accountShard, newName), true)
 		f.cluster.SetAvailable(f.locateKey(newName), false)
-		signIn := buildSignIn(newName+"="+testUser, korvelv1.SignIn_REVOKE, f.laptop)
-		revocation := &korvelv1.RevokeRequest{DeviceKey: f.laptop.key, SignIn: signIn}
-		f.callService(f.phone, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revocation}}, 0)
+		revocation := &korvelv1.RevokeRequest{SignIn: buildSignIn(newName+"="+testUser, korvelv1.SignIn_REVOKE, f.laptop)}
+		start := time.Now()
+		f.revokeLaptop(revocation, 0)
+		requireEqual(f, "the revocation took at most publicationTimeout", time.Since(start) <= publicationTimeout, true)
+		requireEqual(f, "the account holds an unpublished name", f.holdsName(newName), false)
 		advanceClock(time.Hour)
 		f.cluster.SetAvailable(f.locateKey(newName), true)
-		advanceClock(time.Second)
+		f.revokeLaptop(revocation, 0)
+		requireEqual(f, "the account holds the name at last", f.holdsName(newName), true)
 		requireEqual(f, "the name is absent at last", f.isNameAbsent(accountShard, newName), false)
 	})
+}
+
+// The account's shard fails just after a revocation under a new name, which the provider then gives to another person.
+func TestEnrolmentDoesNotOverlookTheNewNameOfARevocation(t *testing.T) {
+	for _, losesKeys := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost keys ", losesKeys), func(t *testing.T) {
+			runWithAccountShards(t, directoryShardCount, func(f *fixture) {
+				newName := f.findName("renamed", accountShard)
+				f.setKeyLoss(losesKeys)
+				f.revokeLaptop(&korvelv1.RevokeRequest{SignIn: buildSignIn(newName+"="+testUser, korvelv1.SignIn_REVOKE, f.laptop)}, 0)
+				f.requireOneHolderInOutage(newName, losesKeys)
+			})
+		})
+	}
+}
+
+func (f *fixture) setKeyLoss(losesKeys bool) {
+	f.cluster.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
+		if losesKeys && method == saveDirectoryKeys.Method {
+			return shardtest.DropRequest
+		}
+		return shardtest.NoFault
+	})
+}
+
+// requireOneHolderInOutage stops the account's shard, and enrols another subject under name.
+func (f *fixture) requireOneHolderInOutage(name string, hasLostKeys bool) {
+	holdsName := f.holdsName(name)
+	requireEqual(f, "the account holds the name, or the keys are lost", holdsName || hasLostKeys, true)
+	f.cluster.SetAvailable(accountShard, false)
+	f.cluster.SetInterceptor(nil)
+	requireEqual(f, "two accounts hold the name", holdsName && f.enrolSubject(name, f.findName("other", accountShard)) == 0, false)
 }
 
 // The account's shard fails just after a link under a new name, which the provider then gives to another person.
@@ -95,12 +134,7 @@ func TestEnrolmentDoesNotOverlookTheNewNameOfALink(t *testing.T) {
 		t.Run(fmt.Sprint("lost keys ", losesKeys), func(t *testing.T) {
 			runWithAccountShards(t, directoryShardCount, func(f *fixture) {
 				newName, tablet := f.findName("renamed", accountShard), newTestDevice()
-				f.cluster.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
-					if losesKeys && method == saveDirectoryKeys.Method {
-						return shardtest.DropRequest
-					}
-					return shardtest.NoFault
-				})
+				f.setKeyLoss(losesKeys)
 				keyPackage := mustSucceed(virtualclient.CreateJoinRequest(tablet.privateKey)).KeyPackage
 				link := &korvelv1.RequestLinkRequest{
 					SignIn: buildSignIn(newName+"="+testUser, korvelv1.SignIn_LINK, tablet), KeyPackage: keyPackage.Marshal(),
@@ -111,12 +145,7 @@ func TestEnrolmentDoesNotOverlookTheNewNameOfALink(t *testing.T) {
 				} else {
 					f.commitInner(f.phone, f.phone.buildCommit(virtualclient.InnerChange{Add: keyPackage}), 0)
 				}
-				entry := mustSucceed(f.cluster.Service(accountShard).(*service).readDirectoryEntry(testUser))
-				holdsName := account.HoldsName(entry, newName)
-				requireEqual(f, "the account holds the name, or the keys are lost", holdsName || losesKeys, true)
-				f.cluster.SetAvailable(accountShard, false)
-				f.cluster.SetInterceptor(nil)
-				requireEqual(f, "two accounts hold the name", holdsName && f.enrolSubject(newName, f.findName("other", accountShard)) == 0, false)
+				f.requireOneHolderInOutage(newName, losesKeys)
 			})
 		})
 	}
@@ -145,12 +174,7 @@ func TestSubjectOfAReboundAccountGetsNoSecondAccount(t *testing.T) {
 				runWithAccountShards(t, directoryShardCount, func(f *fixture) {
 					subject, newName := f.findName("subject", accountShard), f.findName("renamed", accountShard)
 					f.verifier.providerChangeCount = 1
-					f.cluster.SetInterceptor(func(_ shard.ID, method shard.Method, _ []byte) shardtest.Fault {
-						if losesKeys && method == saveDirectoryKeys.Method {
-							return shardtest.DropRequest
-						}
-						return shardtest.NoFault
-					})
+					f.setKeyLoss(losesKeys)
 					if refusal := sendRequest(f, testUser+"="+subject).GetError(); refusal != nil {
 						requireEqual(f, "the request's code", refusal.Code, korvelv1.Error_UNAVAILABLE)
 					}

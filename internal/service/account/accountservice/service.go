@@ -172,7 +172,7 @@ func (s *service) ObserveApplied(results []any) {
 			leader.jobSaved.notify()
 		}
 		for _, change := range result.(*account.Result).Changes {
-			if user, binding := change.User, change.Account.Binding; change.IsRebound { // A revocation must not wait for this.
+			if user, binding := change.User, change.Account.Binding; change.IsRebound { // A replay or an import has no publishBinding.
 				go s.retryUntilSuccess(leader.ctx, "publish directory keys", func() error {
 					return s.publishKeys(leader.ctx, account.ListAccountKeys(user, binding))
 				})

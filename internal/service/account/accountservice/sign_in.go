@@ -59,21 +59,16 @@ func (c deviceCall) verifySignIn(
 		if isRenamed {
 			go c.claimNameInBackground(verified)
 		}
-		ctx, cancel := context.WithTimeout(c.ctx, subjectPublicationTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, publicationTimeout)
 		defer cancel()
-		verified.IsSubjectUnpublished = !account.IsOwner(entry, verified, true) || c.publishSubject(ctx, entry, verified) != nil
+		verified.IsBindingUnpublished = !account.IsOwner(entry, verified, true) || c.publishBinding(ctx, entry, verified) != nil
 		return verified, nil // They need no other shard, and Apply or verifyOwner checks the binding.
 	} else if !isOwner {
 		return verified, c.checkOwnAccount(verified, action)
-	} else if isRenamed {
-		// An enrolment under the new name must not skip this shard once the account has that name.
-		err = c.publishKeys(c.ctx, account.ListRequestKeys(&servicepb.LookupRequest{Name: verified.Binding.Name}))
-		if err == nil {
-			err = c.claimName(c.ctx, verified)
-		}
 	}
-	if err == nil {
-		err = c.publishSubject(c.ctx, entry, verified)
+	err = c.publishBinding(c.ctx, entry, verified)
+	if err == nil && isRenamed {
+		err = c.claimName(c.ctx, verified)
 	}
 	return verified, err
 }
@@ -155,7 +150,7 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 		return refusal
 	}
 	if listsUser(entries, user) {
-		if err := c.publishSubject(c.ctx, nil, signIn); err != nil {
+		if err := c.publishBinding(c.ctx, nil, signIn); err != nil {
 			return err
 		}
 	}
