@@ -140,3 +140,15 @@ At 00e9652 it had no violation or failed call. The messages in gaps were 12,113 
 
 After the last fixes we repeated it unchanged at cca4563, again with no violation or failed call. A second program found all 610,771 acknowledged
 sends and 84,868 commits in the final logs, and none of the 35,817 requests of stolen devices after an acknowledgement served.
+
+## The load of each role in the third run of `peak.toml`
+Busy cores include the network's tunnels. The workers derived their devices in about 20 s, and ran for up to 100 s before the measured phase and as long after it.
+
+| Role | Machines | Cores | Busy cores on each | Observation |
+|---|---|---|---|---|
+| Data nodes | 9 | 8 | 4.2 | Each ended with 17 GB on disk |
+| MinIO, without parity | 4 | 4 | 1.3 | The backup's snapshots filled their disks of 32 GB three minutes after the measured phase |
+| Gateways, with 20,000 open files each | 30 | 6 | 2.8 | A lost zone brought the others to that limit |
+| Workers for siblings | 17 | 8 | 4.8 | |
+| Workers for the first organization | 18 | 8 | 4.3 | |
+| Workers for the other nine | 36 | 8 | 3.8 | One that got under half of its CPU time failed calls |

@@ -8,6 +8,31 @@
 // A test of P3 is void, and fails, unless the stolen state decrypts one of three probes from just before the report. If
 // an overload delays all three past the report, a probe from before the traffic replaces them. If a restore loses them,
 // any message that it kept does.
+//
+// # Violations
+//
+//   - P1. The final log is unreadable, or lacks an acknowledged or applied commit, Add or Remove at its sequence. An
+//     event names the wrong author.
+//   - P2. After the enforcement, a node hands out a stale KeyPackage. A stale leaf enters a group, except as the
+//     refresh for an earlier revocation.
+//   - P3. A refresh exceeds 60 s. The status says done too early or withdraws that, or its pending list omits a group
+//     or disagrees with its count. After the refresh or eviction, the stolen state derives an epoch or its commit
+//     secret, or decrypts the probe. A sibling is revoked, misses the probe or has another authenticator.
+//   - P4. An epoch has two commits. A generation, a leaf key or a generation ID is used twice, or a generation is
+//     reserved twice. A device or its siblings do not converge.
+//   - P5. An epoch has two authenticators. A write is in the log although it was refused as "not applied", or is
+//     accepted during a hot_group_quorum fault.
+//   - P6. After the enforcement, any node serves or applies a request of the stolen device, or pushes it a new record.
+//   - P7. An acknowledged message is missing from the final log, is there twice, or has a wrong sender or plaintext. A
+//     delivery repeats or goes backwards. A member or evicted user gets neither the message nor a gap with a
+//     [GapCause]. A connected device gets a record only by a sync.
+//   - P8. The stolen state decrypts a message that was appended after a client heard that the group is sealed or
+//     finished.
+//   - P9. After a restore, the stolen device is not refused, or a member reports no loss. A message is accepted in the
+//     restored epoch, or while a restored leaf or a removed user remains. A write from before the backup is lost. The
+//     other checks then apply to all that the restore kept, and to the repeated refresh.
+//
+// A record counts as appended after a time if it, or any record before it, was first sent after that time.
 package check
 
 import (

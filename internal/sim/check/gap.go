@@ -10,15 +10,29 @@ import (
 // GapCause is the reason for which a device could not read a message.
 type GapCause string
 
-// The causes of a gap. docs/checking.md defines them.
+// The causes of a gap. They come from the final log and the stolen devices' own records, never from the SDK's events.
 const (
-	GapNotMember       GapCause = "not_member"
+	// GapNotMember covers the messages outside the user's memberships. An eviction does not end a membership.
+	GapNotMember GapCause = "not_member"
+	// GapCancelledRejoin covers those between the user's eviction and a commit that announces the user's removal, after
+	// which the service releases no deposit.
 	GapCancelledRejoin GapCause = "cancelled_rejoin"
+	// GapMalformedCommit covers those that a stolen device sent without the SDK, between a stolen device's malformed
+	// commit and the user's next Add, resync or eviction, in an epoch after that commit. The user had a leaf at the
+	// commit.
 	GapMalformedCommit GapCause = "malformed_commit"
-	GapHijackedLeaf    GapCause = "hijacked_leaf"
-	GapBeforeSeal      GapCause = "before_seal"
-	GapCopiedStore     GapCause = "copied_store"
-	GapLostDevices     GapCause = "lost_devices"
+	// GapHijackedLeaf covers those between a hijack_leaf of the user's own stolen device and the user's next leaf or
+	// eviction, whoever sent them, if they were appended before a client heard that the group is sealed.
+	GapHijackedLeaf GapCause = "hijacked_leaf"
+	// GapBeforeSeal covers those that follow a stolen device's selective_commit and were accepted before the group was
+	// sealed. One commit excuses one user.
+	GapBeforeSeal GapCause = "before_seal"
+	// GapCopiedStore covers those that a stolen device missed because it had to resync in the inner group, in a gap
+	// that follows a new leaf of its user.
+	GapCopiedStore GapCause = "copied_store"
+	// GapLostDevices covers those before the first leaf of a device that has recovered its account, if they were sent
+	// before Recover returned.
+	GapLostDevices GapCause = "lost_devices"
 	// GapUnexplained violates P7.
 	GapUnexplained GapCause = "unexplained"
 )

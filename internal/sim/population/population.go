@@ -1,6 +1,21 @@
 // Package population derives a workload's accounts and groups from its seed and the cluster's service keys.
 // Each data node computes its own shards and each worker its own devices, with no communication.
 // See journal/derived-population.md.
+//
+// Trees, leaves, KeyPackages and membership indexes have the same shapes and sizes as after set-up through the API. The
+// history differs:
+//
+//   - Each group starts in epoch 0 with all its members and no retained record.
+//   - All devices of a user are in the inner group from its creation. The ledger is empty.
+//   - The nodes' caches of groups are cold.
+//
+// With one device for each connection and more than three gateways, each device starts at one of its home gateways.
+// Set-up first opens 1.25 times each organization's sessions, so that the homes are as stable as in a cluster that has
+// seen its peak.
+//
+// Before the run, up to 32 devices of each worker download one tree and GroupInfo each, validate them, and compare them
+// with their own state. Afterwards the checker gets every group that has an operation or a revoked member, and a
+// sixteenth of the others.
 package population
 
 import (

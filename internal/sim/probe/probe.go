@@ -1,5 +1,9 @@
 // Package probe measures the service's latency with real devices in a process of their own, so that
 // a saturated load generator does not distort the result.
+//
+// Each device has a connection, an inbox and a store in memory, so the latencies exclude a device's disk. The probe
+// sends one message of 400 bytes a second to each of its groups of two: a twentieth of the workload's rate in all, from
+// 8 to 500. It calls Send, or SendWithKey if the workload has a restore. Its messages are timed but not checked.
 package probe
 
 import (

@@ -10,6 +10,7 @@ import (
 )
 
 // Incident is the result of the revocation job. Times in milliseconds run from its start until the last device.
+// The counts of leaves, commits and groups come from the final logs.
 type Incident struct {
 	DeviceCount     int      `json:"devices"`
 	ReportedSeconds float64  `json:"reported_seconds"`

@@ -1,6 +1,25 @@
 // Package simcluster runs a workload in virtual time: real nodes, gateways and SDK devices in one
 // testing/synctest bubble, on a simnet.Network and on disks in memory. The simulator's runner drives them, and
 // its checker judges the history. docs/virtual-time.md describes the model and its limits.
+//
+// # Scenarios
+//
+//   - lost_zone: a zone is cut off for 20 s.
+//   - killed_gateway, paused_gateway, noisy_gateway, slow_gateway: for 20 s, one gateway is down, is paused, has 40 ms
+//     of jitter, or has a fifth of its traffic's bandwidth.
+//   - restart: all nodes are killed for 2 s.
+//   - full_links: the faults of workloads/full-links.toml, at an eighth of its rates.
+//   - busy_groups: nodes fail and devices are revoked while a few groups are offered 100 commits a second.
+//   - shared_revocations: 140 revocations, two a second, in two busy groups of 230.
+//   - crashing_leaders: the same while each shard's leader fails several times.
+//   - audit_stream: the revocations of the fault test for 80 s, in one group of 140.
+//   - shared_thefts: 54 stolen devices desynchronize two busy groups of 100 within 40 s. No Send may take over 15 s.
+//   - large_groups: 100 revocations in a group of 1,000, with 45% of the devices online.
+//   - audit, audit_segments: the schedule of the fault test, at a tenth of its rates.
+//
+// The first six have 3 data nodes, 9 gateways and 2,000 connections, and a cold phone reports a theft in each of 30
+// seconds. Their cores and limits are a fiftieth of those for 104,000 connections. The thefts alone exceed the report's
+// threshold for normal latency in some seconds, so its times of recovery overstate the effect of one gateway's fault.
 package simcluster
 
 import (

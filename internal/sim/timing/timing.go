@@ -1,4 +1,13 @@
 // Package timing divides the duration of each revocation in a history into its phases.
+//
+// Each group's time has four parts:
+//
+//   - UPLOAD ends when the account has stored the sibling's Replacement, or when the committer starts, if that is
+//     earlier.
+//   - COMMITTER ends when the device whose commit is accepted sends its first one. It covers the invitation, that
+//     device's work and its emulated link.
+//   - RETRIES ends when that device sends the accepted commit.
+//   - REQUEST ends when it has the acknowledgement.
 package timing
 
 import (
