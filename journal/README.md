@@ -144,6 +144,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [old-log-entries](old-log-entries.md): An old log entry is applied as its release applied it.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3.0 cost in speed.
 - [placement](placement.md): A replica leaves its zone only when asked, and moved nodes meet in the archive.
+- [zone-majority](zone-majority.md): `cluster create` refuses zones of which one would hold a majority of each shard.
 - [installation](installation.md): Nodes get their files through ssh, or from a Secret each.
 - [monitoring](monitoring.md): A revocation is late by the time for which it has had a connected sibling.
 
@@ -185,7 +186,8 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [baseline](baseline.md): The first working version.
 - [first-release-figures](first-release-figures.md): The figures of 0.1.0.
 - [feature-timings](feature-timings.md): The slowest of the other features.
-- [secondary-figures](secondary-figures.md): The further figures of 0.3.0.
+- [secondary-figures](secondary-figures.md): The figures of 0.3.0.
+- [sizing](sizing.md): The calculation of a deployment for 2 million users.
 
 ## Deleted mechanisms
 

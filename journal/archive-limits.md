@@ -43,3 +43,7 @@ Cut off from the archive and their successors, they receive exactly what they wo
 | The archive as the last resort | Failed mark volumes alone suffice for the reuse |
 | The marks of displaced replicas | [A start on empty volumes](bugs/empty-volumes-erase-commit-marks.md) erases the evidence |
 | The volumes, with the archive as the only mark | Each message waits for a write to the archive, and its outage alone suffices for the reuse |
+
+## Ten minutes without the bucket
+In one run of `TestHeldLongArchiveOutage` at a load average near 70, with 19 messages a second and a revocation a minute, the median refresh took 0.07 s, and one beside a leader's crash 2.4 s.
+All revocations were done 0.9 s after the bucket returned.

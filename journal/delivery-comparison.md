@@ -8,7 +8,7 @@ NATS's deliveries for each server core, at no worse p99. Release 0.2.0 had 0.9 t
 
 ## The form of fan-out
 
-[The benchmark's page](../docs/delivery-benchmark.md) says what each form guarantees. One run each at 1,200 messages/s to 9,749 devices,
+[The benchmark's doc comment](../benchmarks/delivery/main.go) says what each form guarantees. One run each at 1,200 messages/s to 9,749 devices,
 with servers and generator on 6 cores of a loaded machine:
 
 | NATS 2.15.3 | Server cores | Delivery p99 |
@@ -125,7 +125,7 @@ An earlier run, with 12,800 devices in each generator, ran out of files after th
 ## Many connections
 
 For 0.3.0 we ran parts of `million.toml` on one idle machine of 32 cores: 3 data nodes with 6 group shards, a generator for each organization, and `GOMAXPROCS=4` for each process.
-A limit of 20,000 files for a process set the number of gateways. [Capacity](../docs/capacity.md#measured) has the steady state of 96,000 connections.
+A limit of 20,000 files for a process set the number of gateways. [Capacity](sizing.md#measured) has the steady state of 96,000 connections.
 
 | Connections; gateways | Result |
 |---|---|

@@ -62,3 +62,8 @@ An independent model tester of the first version found four more:
 - Nodes that had lost the new keys reported their shards as healthy, while the fence refused every commit.
 
 The first audit of a derived population judged most leaves forged: its accounts had logged a credential without the escrow key that their leaves have. It also showed that each removal read all the group's earlier ones.
+
+## The time of the audit
+
+The audit of 919,676 leaves in 80,473 groups took 2.1, 2.5 and 3.8 s, and 4.8 to 6.1 s of CPU time. That is the derived population of `headline.toml` with blank trees and no forged leaf,
+on one restarted node with 16 group shards and `GOMAXPROCS=6`, on a busy machine. Its 6,000 credentials fit the node's cache of 262,144; a larger population asks the accounts more often.

@@ -25,7 +25,7 @@ could not do. An author whom a commit has left out gets a turn of its own.
 
 ## Results
 
-[The performance page](../docs/performance.md#busy-groups) has the figures. With equal round trips no call took more than three epochs. With round trips of 0.4, 1 and
+[The last section](#the-slowest-calls-of-040-in-virtual-time) has the figures. With equal round trips no call took more than three epochs. With round trips of 0.4, 1 and
 2.5 s in one group, 3 of 100 updates took four or five: an update that misses a collection is in the next one. In six more seeds, 7 to 27 of the 492 calls of that case and
 of one with only two devices took four or five, and none more.
 
@@ -107,3 +107,13 @@ deposit did not wake its message, which then waited the full 2 s.
 A message needs an interval between two seals (P8). That takes one round trip. A deposit adds one after the sender's own commit, whose reply names no recipients. A new join adds two, for
 verifying the evictions; a sibling's message adds one, and a repair several. With a seal every second and a round trip of 1 s, most intervals are too short even for one. No eviction helps
 there, so the limit of 15 s covers the wait for stale leaves and not those attempts, and `shared_thefts` exceeds it at that round trip.
+
+## The slowest calls of 0.4.0 in virtual time
+
+One group is offered ten commits and two messages in each round trip. The goal is three epochs for each call. Each row is one run.
+
+| Round trips | Calls | Slowest Add or Remove | `UpdateLeaf` | `Send` | Most epochs |
+|---|---|---|---|---|---|
+| 0.1 s | 192 | 0.44 s | 0.54 s | 0.21 s | 3 |
+| 2.5 s | 192 | 12.5 s | 18.6 s | 5.0 s | 3 |
+| 0.4, 1 and 2.5 s | 300 | 15.0 s | 18.6 s | 7.5 s | 3 |

@@ -47,7 +47,7 @@ went from 6 to 52 MB/s. `service.max_repaired_members` avoided it by giving up P
 
 ## Measurements
 
-[Performance](../docs/performance.md#repairs) has the bytes for 5,000 members. They come from a temporary counter in the device, because the thief's own commits hid them in the nodes' totals.
+[The tables below](#bytes-for-each-device-and-by-cause) have the bytes for 5,000 members. They come from a temporary counter in the device, because the thief's own commits hid them in the nodes' totals.
 A run with 7,900 connections and a blank tree had to be stopped: each unabridged commit of the thief sends 3.2 GB, the machine was overloaded, and the simulator had received 24 GB. The excess was not traced.
 
 `repair-storm.toml`, one run each with `--derive-population`, on a machine with a load of 100 to 150 on 32 cores:
@@ -72,7 +72,7 @@ stored record, because a commit's `hasKeyTableFlag` is a message's `needsDeposit
 
 ## Where the bytes go
 
-A later build counts bytes by cause ([figures](../docs/performance.md#repairs)). In `repair-storm.toml`, 95 of the 132 MB that devices receive beyond the control are the stolen devices' commits, and 15 are repairs.
+A later build counts bytes by cause ([figures](#bytes-for-each-device-and-by-cause)). In `repair-storm.toml`, 95 of the 132 MB that devices receive beyond the control are the stolen devices' commits, and 15 are repairs.
 With 5,000 members, a blank tree and 7,767 connections, repairs and refreshes sent 11 MB. The other 3,175 MB were 7,767 copies of 409 KB: one commit of the thief, which had no abridged form. The earlier 24 GB
 were not reproduced. They equal seven or eight such commits, or repetitions of them.
 
@@ -83,3 +83,23 @@ Requiring it of all would cost the leader a verification for each, and gave 1.37
 
 In `large-group.toml` the thief makes a second malformed commit at the report, 3 s after its first. The slowest send of one run waited for 5,918 devices in one process to apply both repairs.
 In another, the leader held the repair's commit for 3.9 s although no other commit arrived. That did not recur with a log of the scheduler, or in virtual time.
+
+## Bytes for each device and by cause
+
+One run each of a group of 5,000 on real processes, with 471 devices connected, counted the bytes of the records and replies that one of them receives. The totals for 8,000 are calculated.
+They omit framing, the refresh, the thief's own commits, which have 411 KB each on a blank tree, and 3 MB that the repairing device downloads after a malformed commit.
+
+| `tree_fill` | After a theft | For 8,000 devices | After a malformed commit | For 8,000 devices |
+|---|---|---|---|---|
+| 0 | 1.4 KB | 11 MB | 3.9 KB | 32 MB |
+| 0.5 | 2.8 KB | 23 MB | 5.9 KB | 47 MB |
+| 1 | 2.2 KB | 17 MB | 6.1 KB | 49 MB |
+
+These are single runs on one overloaded machine, with `--derive-population`, and no violation or failed call. The columns are MB to devices.
+
+| Workload | Messages | Commits | Refreshes | Repairs | Catch-up | Result |
+|---|---|---|---|---|---|---|
+| `repair-storm.toml`: six stolen devices make about 1,200 commits | 159 | 110 | 52 | 15 | 20 | The nodes send **1.5 times** the control's bytes, and 1.6 in another run (goal 1.3). Most of the excess is those commits |
+| Its control | 157 | 14 | 36 | 0 | 3 | |
+| `large-group.toml`: 10,000 members, 5,918 connections | 222 | 187 | 61 | 67 | 54 | The slowest send took **7.6 s**, and 7.1 in another run (goal 5), across two malformed commits. After one it takes 0.2 to 0.5 s in virtual time (three seeds) |
+| The same with 5,000 members, a blank tree, 7,671 connections and no other commits | 201 | 21 | 90 | 24 | 45 | The slowest send took 3.6 s. Three messages from before a seal were in gaps |

@@ -49,7 +49,7 @@ cold caches, and were repeated. They now have a deadline of a minute, which only
 
 ## The large cluster with 0.3.0
 
-One run of `reconnect-storm.toml` (seed 90417, derived population, at f759608 with the queue for downloads) with five faults in turn. [performance.md](../docs/performance.md#faults-and-full-links) has its table.
+One run of `reconnect-storm.toml` (seed 90417, derived population, at f759608 with the queue for downloads) with five faults in turn. [The figures of 0.3.0](secondary-figures.md#faults-and-full-links) has its table.
 
 | Observation | Consequence |
 |---|---|

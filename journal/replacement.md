@@ -52,7 +52,7 @@ During the first pair the virtual processors waited over 320 s for the host's, a
 | The slow link: 90% of the groups; done | 6.2; 7.4 s | | 5.2; 11.5 s |
 
 The three mechanisms do not have one winner. Own commits are fastest for a small account on a good link, and cheapest for everybody else
-([costs](../docs/performance.md#revocation)). The Replacement wins for a stale sibling and a slow link. Delegated Updates were not worse in `headline`, in `recall` or on overloaded nodes.
+([costs](secondary-figures.md#the-cost-of-a-replacement)). The Replacement wins for a stale sibling and a slow link. Delegated Updates were not worse in `headline`, in `recall` or on overloaded nodes.
 
 The figures for `recall` and the slow link precede the changes under [Overload](#overload).
 

@@ -79,3 +79,27 @@ The loads differ, so the last two steps are not separated from the noise. The lo
 ## Left open
 
 While 900,000 leaves waited for eviction in groups with no member online, their repetition every 8 s took about two cores of each node.
+
+## All figures of the two sizes
+
+`korvel admin revoke --file` of 0.4.0 revoked 80,000 devices of 50,000 users with 1.5 million leaves, a fifth of the target's. Three nodes on the shared machine had a
+[derived population](../docs/workloads.md#derived-populations) with cold caches and no connected device, so these unchecked runs end at acknowledged. Each column is one run, and the second had batches four times as large.
+
+| Load average 27 to 101 | No fault | One node killed after 3 s | Goal |
+|---|---|---|---|
+| The job is stored | 1.9 s | 2.6 s | |
+| The command ends, with all locked out, sealed and acknowledged | 30 s | 38 s | 60 s, with 7.5 million leaves |
+| `korvel admin revoke` of another device meanwhile: median and maximum of 5 | 2.4; 3.4 s | 3.4; 4.9 s | 10 s until done |
+| Each node's CPU time and peak memory | 225 s, 3.2 GB | 260 s, 3.8 GB | |
+| `approve-recovery --file` for 17,000 users | 1.9 s | 4.5 s | |
+
+`korvel-sim run workloads/incident.toml --derive-population` revokes 5,000 devices with 187,000 leaves, a third of the users without a sibling. Three nodes and a saturated load generator
+shared an otherwise idle machine of 32 cores, whose host withheld 424 s of processor time in the second run. No call failed and no promise was broken. `peak-incident.toml` has not been run.
+
+| Three runs of 0.4.0 | First | Second | Third | Goal |
+|---|---|---|---|---|
+| Sealed and acknowledged | 2.9 s | 4.4 s | 3.5 s | 5 s |
+| Done, except in about 3,400 groups with no member online | 22.9 s | **42.9 s** | 20.1 s | 30 s |
+| Slowest of three unrelated thefts in 150 groups | 1.1 s | 2.0 s | 0.9 s | 10 s |
+| Send in a sealed group: median; maximum | 6.0; 15.8 s | 10.0; 26.4 s | 5.2; 13.5 s | |
+| Cores of the nodes; of the load generator, over 60 s | 7.8; 4.9 | 8.9; 6.0 | 7.0; 4.6 | |

@@ -1,6 +1,85 @@
-# Secondary figures of 0.3.0
+# Figures of 0.3.0
 
-The set-ups and further cases behind the summaries in [Performance](../docs/performance.md), which describes the hardware. A result in bold misses its goal.
+These measurements have not been repeated on 0.4.0. [Performance](../docs/performance.md) describes the hardware. A result in bold misses its goal.
+
+## Revocation
+
+An earlier build of 0.3.0 ran on one idle machine of 32 cores **without AVX-512**, with
+[shortened workloads](replacement.md#results) and derived populations. No call failed. These runs were timed but not checked, and the versions alternated.
+The last two rows were not alternated with 0.2.0, and their first runs also lacked CPU time.
+
+| Workload and case | Done | 0.2.0 | Goal | Floor | Cause of a miss |
+|---|---|---|---|---|---|
+| `phones`, cold: 3,000 groups; 150 | **1.58; 1.05 s** | | 1.5; 1 s | 0.8 s | The cold start takes 0.65 s |
+| `siblings`: crashing; stale; racing | 1.20; 0.88; 0.94 s | 0.77; 1.24; 0.74 s | 1.5 s | | |
+| `recall`, 400 users | **27.0; 12.7; 17.5 s** | 21.4 s | 6 s | 1.5 s | The traffic takes 25 of the 32 cores before the report |
+| 2,700 groups, one core, 3 Mbit/s, 280 ms, overloaded nodes of one core | **6.9**; 4.2; 4.6 s | 7.4 s | 5 s | 3.3 s | The nodes' processors. Without overload it takes 2.7 s |
+
+After done, a sibling must still read each group's commit. Its last group is usable 2.3 to 2.4 s after the report in `headline` (0.5 s with 150 groups),
+**21 s** after 60,000 missed commits and **49-53 s** at 3 Mbit/s. A call on one group does not wait for the others.
+
+`-bench AfterFlood` times a phone in 3,000 groups, with 2 cores and 8 Mbit/s, after a thief has used every [quota](../docs/limits.md#quotas) in one of
+[eleven ways](quotas.md#larger-groups). Each flood ran once or twice on the shared machine, with scheduling priority.
+
+| Groups; colleagues' devices online | No flood | After a flood | Goal | Cause |
+|---|---|---|---|---|
+| Those of `phones.toml`; none (three floods) | 18.7 s | 21-34 s | 60 s | |
+| Of 190 members on average; none | 53-54 s | 54-58 s; **70 s** once, on an overloaded machine | 60 s | The commits take 47 s of the uplink |
+| The same; 30% | **3.6 s** | 2.4-**17.4 s** | 3 s | One process runs all 600 colleagues. The slowest floods replace leaves |
+
+In Chromium on the shared machine, a device in 3,000 groups of two is linked in 7.3-9.2 s. It revokes in 0.36-0.41 s with a colleague online (goal 3 s) and
+in 13.5-14.4 s without, with no main-thread task over 50 ms (three runs of `go test ./web -run none -bench Revocation`).
+`-bench 'Incident|ManyUsers'` [times the other features](feature-timings.md).
+
+## New leaves in a repair
+
+A member who needs a [new leaf](../docs/repair.md#recovery-entries) adds 670 bytes to the commit, and its devices download the tree. In release 0.3.0 with siblings online, those were the members whom the revoked device had welcomed:
+
+| Three seeds | Leaves replaced | All bytes that the nodes sent |
+|---|---|---|
+| 100 revocations in a group of 1,000, with 45% of the devices online | 5, 7, 4 | 791, 782, 735 MB |
+| The 140 revocations among 230 members | 34, 39, 34 | 1,358, 1,314, 1,330 MB |
+
+## Faults and full links
+
+Single runs on separate machines with AVX-512, whose load generators were saturated at times.
+
+`reconnect-storm.toml` with further faults: 105,000 connections, 3 data nodes, and 9 gateways of 6 cores. *Normal* is a delivery p99 under 1 s for all devices.
+
+| Fault | Normal: goal; result | Slowest lockout from a cold phone (goal 3 s) |
+|---|---|---|
+| A gateway is killed | 5 s; **7 s** | 1.8 s |
+| A gateway is paused for 10 s | 5 s; **17 s** | 2.2 s |
+| A gateway has 40 ms of jitter for 15 s | 5 s; **31 s** | 1.0 s |
+| A zone is cut off for 20 s, leaving 2% of spare connections | 10 s; **not during the outage, and 17 s after it** | 2.9 s |
+| All nodes restart | **Not within 80 s; 297 failed calls** | **17.6 s** |
+| The same at a third of the size | **50 s**; no failed call | **4.2 s** |
+
+The lost zone cost about 1.1 handshakes for each move, and its slowest revocation of 3,000 groups took **5.7 s** (goal 5 s). The two runs had 3 violations
+of P7: a connected device lacked a record until it synced. The cause of the one that could be traced is [fixed](recovery.md#a-lost-push), and the runs were not repeated.
+They also precede [four changes for restarts](recovery.md#a-restart-of-all-nodes), with which 6,600 connections on one machine are normal in 15 to 22 s (floor 8 s).
+
+In [virtual time](virtual-time.md#release-030), a gateway with a fifth of its bandwidth delayed lockouts by up to **4.8 s** (three seeds).
+There a [gateway's devices](recovery.md#one-gateway-in-virtual-time) are normal 3 s after a kill and **6 s** after a pause (one seed), and **7 to 11 s** after that limit.
+With 40 ms of jitter their p99 over the fault is under 0.5 s; the 31 s above were measured before [that fix](recovery.md#jitter).
+The slowest revocation of `full_links` takes 19 and 24 s (two seeds). With `-size 0.34`, revocations alone fill the nodes' links of 5 Mbit/s, take 50 to 75 s,
+and **[violate P3](controllers.md#p3-on-very-slow-links) in four of eight seeds**.
+
+`TestHeldAudit`: with a `segment_age` of 10 s it ran only on 0.3.0: 4,512 calls failed, and **one revocation took 66 s**, including 9 s in which no node had power. On an earlier build, a restore under load and upgrades from 0.1.0 and 0.2.0 had no violation or failed call.
+
+## Components
+
+Ranges cover three runs on one machine, and the sections below have each set-up. Run `go run` from `benchmarks/`.
+
+| Measurement | Result | Goal | Command |
+|---|---|---|---|
+| A gateway's CPU for a delivery | **18.7-21.9 µs** | 15 | `go test ./internal/service/gateway -run none -bench Delivery/websocket -benchtime 1x -cpu 4` |
+| Its CPU for a connect, in 150; 3,000 groups | **0.98-1.05; 1.43-2.12 ms** | 0.9 | The same |
+| Its memory for a device; a followed user | 19; 11.2 KB | 32 | The same |
+| Three data nodes at a third of the peak's messages | 3.3-3.5 cores | | `go run ./delivery -cores 3 -shards 6 delivery/data-nodes.toml` |
+| Their commits with a Remove and an Add | 6,600-11,200 a second | | `go run ./commits` |
+| [24 nodes against 3](scale-out.md#one-machine), sharing the machine | **35-39% of linear** | 85% | `go run ./throughput` with the journal's flags |
+| Creating; processing a commit, against the faster of mls-rs and OpenMLS (0.2.0) | 7.2; 4.0 times as fast, or 3.7; 2.7 without AVX-512 | 2 | `interop/run -run none -bench . -benchtime 20x -cpu 1` |
 
 ## The cost of a Replacement
 
@@ -25,6 +104,18 @@ These figures are of release 0.2.0:
 | Work leaves [a node with a tenth](slow-nodes.md) of its CPU; link; disk speed | 10 s | 7.7; 5.8; 3.8 s |
 
 ## Against NATS JetStream
+
+[The delivery benchmark](../benchmarks/delivery/main.go) gives both systems three synced replicas of 2 cores, TLS and about 9,600 WebSocket receivers. NATS uses one stream and its cheapest
+fan-out, which has no authorization or resumption. Ranges cover three runs side by side on an idle machine without AVX-512 IFMA.
+The goal is 2.5 times the deliveries for each core at no worse p99, and 1.2 times at the lowest rate.
+
+| Messages/s | Deliveries per core, relative to NATS | Delivery p99 | NATS's |
+|---|---|---|---|
+| 170 | **0.74-0.94** | 26-38 ms | 37-61 ms |
+| 1,200 | **1.91-1.99** | **176-180 ms** | 55-121 ms |
+| 3,600 | **1.86-2.00** | 180 ms | 209-303 ms |
+
+Those runs had a `max_push_delay` of 150 ms. The further cases:
 
 | Messages/s | Korvel's flags | Deliveries per core, relative to NATS | Delivery p99 | NATS's |
 |---|---|---|---|---|

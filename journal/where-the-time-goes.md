@@ -31,7 +31,7 @@ The last commit's acknowledgement can reach a slow committer after the sibling h
 
 **The limit** counts what the protocol cannot overlap. A device's round trip is 50 ms, and a replicated write 7 ms: two round trips of 3 ms and a sync. The report and the upload are
 a device's round trip and a write each, 114 ms. The invitation and the commit are one more, 57 ms, whose last 25 ms reach the sibling as done instead. The offer to the groups and their report
-to the account add 3 and 10 ms, so 150 groups need about 190 ms. Validating and applying a commit takes about 1 ms of a core on three replicas ([Performance](../docs/performance.md#components)),
+to the account add 3 and 10 ms, so 150 groups need about 190 ms. Validating and applying a commit takes about 1 ms of a core on three replicas ([figures](secondary-figures.md#components)),
 and the data nodes had 51 cores free, which adds 60 ms for 3,000.
 
 | Share of the cores' time, from second 10 to 125: mean; highest machine | Data nodes | Gateways | Workers of the first organization |

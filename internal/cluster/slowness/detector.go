@@ -3,6 +3,18 @@
 // One rule covers them all: a resource is slow if it is busy, and most peers complete several times as much
 // work in the time for which theirs is busy. Load does not lower that speed, so neither an overloaded
 // cluster nor its busiest node is slow. The package does no I/O. See journal/slow-nodes.md.
+//
+// A node compares itself with up to four nodes of its role:
+//
+//   - The link is busy while a write waits for it. Its speed is the bytes sent in a busy second, and a link that is not
+//     full counts as twice its traffic.
+//   - The processors are busy while the process runs or waits to run. Their speed is the part of that time in which it
+//     runs, times the clock rate.
+//   - The disk is busy while the log is synced. Its speed is the syncs in a busy second, with 1 ms added to each. Reads
+//     of the state are a separate resource, with 5 ms added to each.
+//
+// For a slow link or slow processors, the gateway asks a sixteenth of its clients to move every 0.1 s, until the
+// resource is no longer busy.
 package slowness
 
 import "time"

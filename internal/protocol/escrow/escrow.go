@@ -3,6 +3,10 @@
 // A deposit has two layers, whose recipient keys are the X25519 forms of Ed25519 keys. The inner one is for the
 // signing keys of the evicted leaves, which the sender has verified and the service never has. The outer one is
 // for the device keys that the service lists, which a revoked sibling has never held.
+//
+// The inner recipients are each evicted leaf's escrow key and its fallback key, which is normally the leaf's signing
+// key. The outer ones include the devices that a sibling has begun to link since the latest revocation. For that,
+// ApproveLink reads every group before and after the link, and rejoins each that has evicted the user or proposes to.
 package escrow
 
 import (

@@ -14,6 +14,20 @@
 //	    opaque kem_output[32];
 //	    opaque encrypted_key[32];
 //	} Entry;
+//
+// The ciphertext's key derives from a random table key and inner_digest. The table has that key, encrypted with HPKE to
+// the nodes of the ratchet tree that cover every member once the stale leaves' direct paths are blank, and to the
+// device keys of the stale and evicted users' surviving devices, padded to a multiple of 8.
+//
+// The table key exists only in the leader's memory. One table serves an epoch and a set of revocations: the first
+// record has it, and later ones name that record. Each replica checks that set when it applies the message, and the
+// leader wraps again if another seal came first. A revoked device can receive a wrapped message before its lockout, so
+// a device without an entry syncs its account before it reports a gap.
+//
+// The thief may have given a leaf keys that a surviving device cannot derive, so the leader wraps only once each such
+// device has reported the leaf, by a commit or a ReportVerifiedEpochsRequest. The SDK reports a leaf when it gets it, a
+// transferred one at the next commit, and a refreshed one at the next wrapped message. The accounts' answers about
+// their devices' versions last 10 s, so ApproveLink waits 15 s before it links a device that cannot unwrap.
 package wrap
 
 import (

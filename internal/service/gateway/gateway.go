@@ -6,6 +6,40 @@
 //
 // Locks are taken in the order fanout.Hub, session, lease, outbox, read queue. Those of a
 // flowcontrol window and of the traffic.Link are taken last.
+//
+// # Budgets of requests
+//
+// With B = limits.max_request_bytes, authentications and long polls each have B/4. So have the messages, the commits,
+// the reads and the other requests to one shard. A session has B/8, or B/4 for a revocation, and 8 requests while that
+// budget of the node is half used. A refusal has a retry delay of 1 s. An ordinary request waits 0.5 s longer for its
+// window if its session or group has over 8 in flight. While B/8 of the ordinary budget is used, a connection runs 4
+// reads at a time, or one for each session.
+//
+// Revocations, inner commits, account synchronisation, revocation status and invited commits have priority, up to 8 of
+// a session at a time and 2 MiB each. So does every request except send and long polls from a user whose revocation is
+// not done, for up to ten minutes of a session.
+//
+// Behind the gateway, these queues also refuse with a retryable error:
+//
+//   - Writes that wait for Raft: 32 MiB for a shard, and 256 MiB for a node.
+//   - Reads that wait for a shard's leader, and calls that wait for a route to a shard: 65,536 each.
+//   - Fetches that wait for a core: 65,536, or 2 s.
+//   - Output to one peer: 64 MiB, or 262,144 calls.
+//
+// # Slow clients
+//
+// These limits apply to a connection's unread output. The first three are divided by 64 while all connections together
+// exceed limits.max_output_bytes.
+//
+//   - 2 MiB, with the expected responses of reads in flight: fetch, get_join, get_tree and get_group_info wait, unless
+//     they have priority. While over 32 KiB of them wait for each session, the node reads no more requests.
+//   - 16 MiB: the node reads no more requests.
+//   - 32 MiB: large responses become OUTCOME_UNKNOWN.
+//   - 64 MiB, or less than 64 KiB read in 30 to 60 s, or a full window unacknowledged for 30 s: the connection ends.
+//
+// While unfinished frames exceed limits.max_input_bytes, a frame that continues beyond 64 KiB ends the other such
+// uploads that have no active device, or have grown by less than 64 KiB in 30 s. If there are none, its own connection
+// is closed. For a frame beyond 2 MiB, half that budget applies.
 package gateway
 
 import (

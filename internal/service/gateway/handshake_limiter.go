@@ -30,6 +30,10 @@ var errConnectionRefused = errors.New("the connection was refused before its key
 // handshakeLimiter decides at once whether a ClientHello is answered. A queue would look like a lost node to its
 // clients, which would dial again and abandon their handshakes. Instead each refused client is given a time at which
 // to return. See journal/recovery.md. It is safe for concurrent use.
+//
+// A client that only moves, to its home or off a slow node, is admitted at up to half the rate, and only if no other
+// client waits, the processors are not saturated, no session has waited 0.2 s for the index, the streams are current,
+// no catch-up has waited 2 s for the link, and the node is neither slow nor cut off.
 type handshakeLimiter struct {
 	ordinary, urgent  *rate.Limiter
 	interval          time.Duration

@@ -17,4 +17,25 @@
 // refused for reasons that never cease, except ESCROW_REQUIRED, after which the sender repeats the
 // same request. A commit that is refused while its epoch is open, for a reason that can cease, is
 // fenced through the log first.
+//
+// # Recovery entries
+//
+// A desynchronized member lacks the group's init secret, and keys on the direct path of the commit's sender, the
+// offender. A repair replaces that one leaf, and stores entries beside its commit:
+//
+//	entry = EncryptWithLabel(recovery_key, "Korvel recovery entry", GroupContext,
+//	                         init_secret XOR DeriveSecret(commit_secret, "Korvel recovery entry"))
+//
+// A device's recovery key is the external key of the latest epoch that it has followed and whose published external_pub
+// was right. All members whom one commit has desynchronized have the same one. The offender has it too, but not the
+// commit secret. After a theft, the repair depends on what the revoked device did:
+//
+//   - A commit that no surviving sibling has verified affects each member who has not joined or updated its leaf since.
+//     They get an entry for the key before it.
+//   - A commit before another repair, or with entries of its own, affects those who could not use that repair's entry.
+//     They get those entries again.
+//   - A Welcome affects those who joined by it and have not updated their leaves since. They get new leaves.
+//
+// A verified commit counts as the verifying sibling's from then on, so a second stolen device can postpone the repair
+// only until it is revoked too.
 package group

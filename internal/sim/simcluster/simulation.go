@@ -15,7 +15,7 @@ import (
 
 const nodeLatency, deviceLatency = 250 * time.Microsecond, 5 * time.Millisecond
 
-// The costs follow the measurements of docs/capacity.md. journal/virtual-time.md derives them.
+// The costs follow the measurements of journal/sizing.md. journal/virtual-time.md derives them.
 var (
 	gatewayCosts = simnet.Costs{
 		Handshake: 1100 * time.Microsecond, SentSegment: 20 * time.Microsecond, SentKiB: 3 * time.Microsecond,

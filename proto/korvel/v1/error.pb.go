@@ -29,32 +29,40 @@ const (
 	Error_UNAVAILABLE     Error_Code = 1
 	Error_OUTCOME_UNKNOWN Error_Code = 2
 	Error_OVERLOADED      Error_Code = 3
-	// Do not retry unchanged.
-	Error_INVALID_ARGUMENT    Error_Code = 4
-	Error_TOO_LARGE           Error_Code = 5
-	Error_UNAUTHENTICATED     Error_Code = 6
-	Error_PERMISSION_DENIED   Error_Code = 7
+	// Do not retry these unchanged, except GetLink after NOT_FOUND.
+	Error_INVALID_ARGUMENT Error_Code = 4
+	Error_TOO_LARGE        Error_Code = 5
+	// Authenticate first.
+	Error_UNAUTHENTICATED   Error_Code = 6
+	Error_PERMISSION_DENIED Error_Code = 7
+	// After this or ACCOUNT_DEACTIVATED, stop. An earlier copy of the request may have been applied.
 	Error_DEVICE_REVOKED      Error_Code = 8
 	Error_ACCOUNT_DEACTIVATED Error_Code = 9
 	Error_NOT_FOUND           Error_Code = 10
 	Error_ALREADY_EXISTS      Error_Code = 11
-	Error_NOT_MEMBER          Error_Code = 12
-	Error_INTERNAL            Error_Code = 13
+	// This also stands for a group that does not exist.
+	Error_NOT_MEMBER Error_Code = 12
+	Error_INTERNAL   Error_Code = 13
 	// The caller has created too many memberships or linked too many devices. The quota refills over a day.
 	// It also means that the device has used its hourly share of a full disk's reserve.
 	Error_QUOTA_EXCEEDED Error_Code = 40
-	// A theft was reported. Recover again once GetLink returns is_recovery_approved.
+	// A theft was reported. Show FormatRecoveryCode. Once GetLink returns is_recovery_approved, sign in and recover
+	// again.
 	Error_APPROVAL_REQUIRED Error_Code = 80
-	// Update local state, then build a new request.
-	Error_STALE_SIGN_IN    Error_Code = 14
+	// Sign in again, with revocation_count.
+	Error_STALE_SIGN_IN Error_Code = 14
+	// Sync the account, then build a new request.
 	Error_STALE_CREDENTIAL Error_Code = 15
-	// The KeyPackage of user is stale, unknown or already used.
-	Error_KEY_PACKAGE_REJECTED  Error_Code = 16
-	Error_WRONG_EPOCH           Error_Code = 17
-	Error_DUPLICATE_GENERATION  Error_Code = 18
+	// The KeyPackage of user is stale, unknown or already used. Claim another.
+	Error_KEY_PACKAGE_REJECTED Error_Code = 16
+	// After this, DUPLICATE_GENERATION or EXPIRED, catch up, by resync if necessary, and build a new request.
+	Error_WRONG_EPOCH          Error_Code = 17
+	Error_DUPLICATE_GENERATION Error_Code = 18
+	// Commit in the inner group.
 	Error_GENERATIONS_EXHAUSTED Error_Code = 19
 	Error_EXPIRED               Error_Code = 20
-	Error_NO_KEY_PACKAGE        Error_Code = 21
+	// Claim again after one of the user's devices has been online. retry_after_ms is set while one is connected.
+	Error_NO_KEY_PACKAGE Error_Code = 21
 	// A revoked device has keys of the group's epoch. Call AwaitUnseal, then encrypt again.
 	Error_GROUP_SEALED Error_Code = 22
 	// Call DepositEscrow, then repeat the identical request.

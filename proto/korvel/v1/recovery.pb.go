@@ -22,6 +22,8 @@ const (
 )
 
 // GetRecoveryRequest reads the first recovery entry for one key, and the commits that lead to it. See docs/repair.md.
+//
+// The caller must have been a member in key_epoch and at the entry's commit.
 type GetRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch whose external key the device has kept.

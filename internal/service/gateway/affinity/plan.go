@@ -8,6 +8,12 @@
 // load is even, a small organization has one gateway in each zone, and a large one has several.
 //
 // The plan is soft state of the leader of the first account shard. See journal/home-gateways.md.
+//
+// An organization with 1% of the sessions uses about 8% of each zone's gateways. Data nodes are no homes if at least
+// three gateway-only nodes outnumber them, and with three gateways or fewer, all are homes. A user's home in each zone
+// is chosen independently, so a lost gateway's devices spread over the other zones. New gateways get their shares
+// together, once none has been added for 4 s, and a stopped one keeps its share for 10 minutes. A node names a client's
+// homes at authentication, and within 100 s of a change.
 package affinity
 
 import (

@@ -70,4 +70,27 @@
 // its device would only upload it again. It is dropped before it starts once its deadline has passed or
 // its session has ended, and the deadline travels with it to the leader. Retries have a budget in the
 // router and in the SDK. See journal/overload.md and journal/triple-load.md.
+//
+// A started request is not repeated while its leader answers others. A gateway gives up after four transmissions with
+// an unknown outcome. It repeats a refused one until the timeout, to the same leader with a backoff of up to 1 s. A
+// node cannot prioritize incoming packets. Once they wait 100 ms, it delays its refusals of uploads over 4 KiB, one
+// connection at a time, and stops reading a connection that has 16 such refusals pending.
+//
+// # Queues
+//
+// The queue of requests is FIFO by the age that clients report, so a request keeps its position after a change of node,
+// as does a SendWithKey that is repeated within a minute of a failure. Every eighth dequeue is LIFO, so a lying client
+// cannot starve others. A write that has lost its epoch does not wait a second time, and such a commit is no sample for
+// its window. Responses of up to 512 B pass the link's queues, and reads of over 16 KiB have a queue of their own.
+// Those are bulk if their device has not written for a minute. A connection between nodes that waits for the link still
+// sends 32 bytes every 0.5 s, so that it does not time out.
+//
+// Delays that the node does not cause must not close a window. So a target is at least half the round trip, and the
+// link's target at least three times its jitter (the mean difference between consecutive probes). If a delay of up to
+// 100 ms remains after the bytes in flight have fallen to a quarter, and no probe is retransmitted, it counts as part
+// of the route.
+//
+// Organizations take turns in each window and each queue of the link, weighted by share, and within one the connections
+// get equal parts of the link. They take equal turns at a leader's workers. The last quarter of the memory for requests
+// is for organizations below their share.
 package flowcontrol

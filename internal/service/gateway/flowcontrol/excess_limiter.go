@@ -14,7 +14,7 @@ const (
 	// An organization is in excess if it offers excessFactor times as much as the others do, in
 	// proportion to their shares. One busy group can double the traffic of a small organization.
 	excessFactor = 4
-	// Validating a commit takes several times the processor time of a message (docs/performance.md#components).
+	// Validating a commit takes several times the processor time of a message (journal/secondary-figures.md).
 	commitCostFactor = 8
 	// A resource is saturated above targetQueueDelay. A request waits for about eight of them in turn.
 	targetQueueDelay = 5 * time.Millisecond
