@@ -5,11 +5,13 @@ import (
 	"strconv"
 	"testing"
 
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls/ciphersuite"
 )
 
 // TestRandomOperationsKeepAgreement runs seeded operation sequences. Odd seeds share a Cache.
 func TestRandomOperationsKeepAgreement(t *testing.T) {
+	tier.SkipIfShort(t)
 	for seed := range 12 {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()

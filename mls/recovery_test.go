@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls/ciphersuite"
 )
 
@@ -233,6 +234,7 @@ func (s *recoveryModel) runThefts(thiefCount int) (lostCount int) {
 }
 
 func TestRecoveryEntriesRestoreEveryMemberOnlyWithAllRules(t *testing.T) {
+	tier.SkipIfShort(t)
 	const seedCount, memberCount = 60, 12
 	for name, rules := range map[string]struct{ repeatsEntries, checksExternalKey bool }{
 		"all rules": {true, true}, "entries are not repeated": {false, true}, "external_pub is not checked": {true, false},

@@ -4,9 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestCountPathCiphertextsPredictsTheCommit(t *testing.T) {
+	tier.SkipIfShort(t)
 	const ciphertextBytes = 82
 	g, random := newDefaultTestGroup(t, 20), rand.New(rand.NewPCG(1, 0))
 	for range 60 {

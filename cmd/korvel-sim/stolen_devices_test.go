@@ -35,6 +35,7 @@ func TestUserWithoutSurvivingDeviceIsSealedAndEvicted(t *testing.T) {
 }
 
 func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	path := writeTinyVariant(t, "devices = 3", "devices = 4\nstolen_devices = 2\nsibling_cryptography = \"portable\"")
 	rows := runForReport(t, "run", path).Revocations

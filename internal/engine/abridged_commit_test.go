@@ -86,6 +86,7 @@ func returnAfterLargeCommit(t *testing.T, editRecord func(*korvelv1.Record)) (bo
 }
 
 func TestFetchedCommitIsAbridgedUnlessThatFormFails(t *testing.T) {
+	tier.SkipIfShort(t)
 	const maxAbridgedBytes = korvelv1.MinAbridgedFetchBytes / 4
 	t.Run("valid", func(t *testing.T) {
 		if sizes := returnAfterLargeCommit(t, func(*korvelv1.Record) {}); len(sizes) != 1 || sizes[0] > maxAbridgedBytes {

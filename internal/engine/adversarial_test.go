@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -199,6 +200,7 @@ func (c *compromisedDevice) advanceInnerEpoch() (commitBytes int) {
 }
 
 func TestRevocationAfterUndetectableMisuse(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, misuse := range map[string]func(*compromisedDevice){
 		"credential for another signing key": (*compromisedDevice).certifyOtherSigningKey,
 		"credential for another epoch ID":    (*compromisedDevice).certifyOtherEpochID,
@@ -231,6 +233,7 @@ func TestRevocationAfterUndetectableMisuse(t *testing.T) {
 }
 
 func TestRevocationAfterTheAccountLogWasFilled(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, fillLog := range map[string]func(*compromisedDevice){
 		"omitted bodies":  (*compromisedDevice).exceedRevokedBytes,
 		"expired records": (*compromisedDevice).expireAccountLog,

@@ -55,6 +55,7 @@ func (s lockableStore) Write(changes []store.Change) error {
 }
 
 func TestSlowDeviceBoundsItsMemoryAndCatchesUpWithoutFetches(t *testing.T) {
+	tier.SkipIfShort(t)
 	// The queues hold 8 MiB, the two batches of the store 4 MiB each, and each may exceed that by a transaction.
 	const maxHeldBytes, maxFetchCount = 19 << 20, floodGroupCount / 6
 	for _, bottleneck := range []string{"processor", "store", "application"} {

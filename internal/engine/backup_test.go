@@ -8,9 +8,11 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestStoreFromBeforeItsOwnInnerCommitsReadsEverything(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, makeInnerCommits := range map[string]func(h *harness, phone, tablet, laptop *fixture.Device){
 		"Remove":   func(h *harness, phone, _, laptop *fixture.Device) { h.revokeDevice(phone, laptop) },
 		"rotation": func(h *harness, phone, _, _ *fixture.Device) { h.requireNoError(phone.StartDerivationEpoch(h.ctx)) },

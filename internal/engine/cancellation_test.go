@@ -112,6 +112,7 @@ func TestOneCommitRemovesEvictedUserAndMemberInAnySpelling(t *testing.T) {
 }
 
 func TestRemovalOfAnEvictedUserHasOneEvent(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, removesLeaf := range map[string]bool{"alone": false, "with a member": true} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

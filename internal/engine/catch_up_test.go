@@ -77,6 +77,7 @@ func TestRestoredStoreReadsEverythingWithoutASibling(t *testing.T) {
 
 // The phone refreshes the leaf and closes before the tablet returns.
 func TestSiblingReadsAfterARevocationWithNoOtherSiblingOnline(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, misuse := range map[string]func(*compromisedDevice){
 		"malformed inner commit": (*compromisedDevice).submitUnusableInnerCommitWithoutTree,
 		"expired records":        (*compromisedDevice).expireAccountLog,

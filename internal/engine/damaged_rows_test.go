@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // reopenWithDamage closes d, and opens a copy of its store in which each value under one of prefixes is damaged.
@@ -41,6 +42,7 @@ func (h *harness) reopenWithDamage(d *fixture.Device, prefixes ...string) *fixtu
 }
 
 func TestDamagedRowsCostAtMostAGap(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		prefixes                 string
 		isFromRelease3, needsGap bool

@@ -19,6 +19,7 @@ import (
 )
 
 func TestRestoredStoreOpensTheEpochChain(t *testing.T) {
+	tier.SkipIfShort(t)
 	const commitCount = 20
 	for _, siblingKind := range []string{"older", "newer", "restored"} {
 		t.Run(siblingKind, func(t *testing.T) {
@@ -168,6 +169,7 @@ func TestLeafOfARevokedDeviceOpensNoLaterEpoch(t *testing.T) {
 
 // The first sibling to answer has nothing for the backup, like one of 0.2.0 after nine inner commits.
 func TestRestoredStoreWaitsForASiblingWithAChain(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, hasSecondAnswer := range map[string]bool{"second answer": true, "timeout": false} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

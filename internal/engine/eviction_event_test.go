@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -30,6 +31,7 @@ func (h *harness) drainChangeKinds(d *fixture.Device, user string) (kinds []engi
 
 // The sender verifies the eviction from an attestation, and applies a commit before that arrives.
 func TestCommitDuringTheFirstDepositCausesNoFalseEvent(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, expected := range map[string]engine.MemberChangeKind{
 		"removal of another user": engine.MemberEvicted,
 		"removal of the user":     engine.MemberRemoved,
@@ -82,6 +84,7 @@ func TestCommitDuringTheFirstDepositCausesNoFalseEvent(t *testing.T) {
 }
 
 func TestEndOfAnEvictionWithoutANamingCommitIsReported(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, name := range []string{"cancel_rejoin", "restart before the answer", "false answer"} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func sendWithKey(ctx context.Context, d *fixture.Device, group engine.GroupID) (engine.Position, error) {
@@ -18,6 +19,7 @@ func sendWithKey(ctx context.Context, d *fixture.Device, group engine.GroupID) (
 }
 
 func TestIdempotencyKeySurvivesACrash(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		isRequestLost bool
 		commitCount   int

@@ -69,6 +69,7 @@ func TestSendsThatWaitOutAnOutageAreAllRead(t *testing.T) {
 }
 
 func TestMessagesAfterAbandonedSendsAreRead(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, isRestarted := range map[string]bool{"same process": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			h, network := newHarness(t), &faultyNetwork{}

@@ -287,6 +287,7 @@ func TestOfflineSiblingReadsEverythingAcrossManyReplacements(t *testing.T) {
 }
 
 func TestStoreOfAnyMomentFollowsTheReplacement(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, moment := range []string{"before the report", "after the upload", "after the commit"} {
 		t.Run(moment, func(t *testing.T) {
 			r := newReplacementTest(t)

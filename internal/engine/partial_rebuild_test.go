@@ -8,11 +8,13 @@ import (
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // P7. The backup has a user's eviction, and lacks the recovery and the rejoin. One member rebuilds the group, and another
 // then sends before the user's return.
 func TestRecoveredUserReadsANewSendersMessageAfterAnOldSDKsRebuild(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, rebuilderOptions := range map[string][]option{"0.3.0": {withClientVersion3}, "control": nil} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

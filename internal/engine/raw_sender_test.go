@@ -146,6 +146,7 @@ func TestSiblingCommitsAfterASkipThatOnlyItCouldFollow(t *testing.T) {
 }
 
 func TestEvictedUserReadsTheMessagesOfAClientThatCannotDeposit(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, isOffline := range map[string]bool{"a member is connected": false, "a member returns later": true} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -42,6 +43,7 @@ func (h *harness) startOwnCluster(configure func(*node.Config)) {
 
 // The backup has the entry and the message, so the restore loses nothing.
 func TestRecoveryEntryIsUsableAfterARestore(t *testing.T) {
+	tier.SkipIfShort(t)
 	runWithControls(t, func(h *harness, c triggerCase) {
 		h.startOwnCluster(nil)
 		g := createStolenGroup(h, h.enrolUser(c.victimOptions...))
@@ -108,6 +110,7 @@ func (c *compromisedDevice) submitCommitRequest(next *mls.Group, request *korvel
 
 // While a user is evicted, get_recovery reads the commits from the eviction's evidence.
 func TestWrongExternalKeyOfAnEntrysCommitIsNoticedDuringAnEviction(t *testing.T) {
+	tier.SkipIfShort(t)
 	runWithControls(t, func(h *harness, c triggerCase) {
 		evicted := h.enrolUser()
 		h.linkDevice(evicted).Disconnect()
@@ -136,6 +139,7 @@ func TestWrongExternalKeyOfAnEntrysCommitIsNoticedDuringAnEviction(t *testing.T)
 
 // A device that has used an entry keeps unrepaired_epoch until its first message, which may follow the entry's expiry.
 func TestFirstSendAfterTheEntriesHaveExpiredReplacesNoLeaf(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, hasTrigger := range map[string]bool{"trigger": true, "control with an earlier send": false} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

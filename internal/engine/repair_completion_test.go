@@ -43,6 +43,7 @@ func (h *harness) requireMessageAt(receiver *fixture.Device, position engine.Pos
 }
 
 func TestSenderThatSawNoMalformedCommitRestoresOfflineMembers(t *testing.T) {
+	tier.SkipIfShort(t)
 	// phone has resynced after the malformed commit. Its leaf was hijacked earlier, so it has not processed that.
 	for name, selectSender := range map[string]func(g *attackedGroup, phone *fixture.Device) *fixture.Device{
 		"sibling": func(_ *attackedGroup, phone *fixture.Device) *fixture.Device { return phone },

@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -113,6 +114,7 @@ func (g *attackedGroup) requireEpoch(d *fixture.Device, expectedEpoch uint64) {
 const repairEpochCount = 3
 
 func TestDesynchronizedMembersAreRestoredInTwoCommits(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, desynchronize := range map[string]func(*attackedGroup){
 		"malformed commit":  (*attackedGroup).submitMalformedCommit,
 		"malformed Welcome": (*attackedGroup).submitMalformedWelcome,
@@ -273,6 +275,7 @@ func TestRepairIsolatesAnInvalidKeyPackage(t *testing.T) {
 }
 
 func TestRestoredMemberFinishesAStalledRepairBeforeItSends(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, memberCount := range []int{3, 12} { // Only the larger repair needs the lease.
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			g := createAttackedGroup(newHarness(t), memberCount)

@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/stolen"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -39,6 +40,7 @@ func (c *compromisedDevice) submitWrongWelcome(joiner *fixture.Device) {
 }
 
 func TestMessageAfterATheftReachesAMemberWhomTheThiefDesynchronizedUnnoticed(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, name := range []string{"path secret", "Welcome", "path secret and eviction", "path secret and leave"} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 )
 
@@ -98,6 +99,7 @@ func TestLeafWithoutIdentityProofIsReportedInEachKindOfEpoch(t *testing.T) {
 }
 
 func TestNumberChangePrecedesItsMessageFromAnEvictedPeriod(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, isEvicted := range map[string]bool{"evicted": true, "offline": false} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

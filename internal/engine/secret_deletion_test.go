@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -69,6 +70,7 @@ func TestStoreCannotDecryptAnAcceptedMessage(t *testing.T) {
 }
 
 func TestShortConnectionDeletesUnusedEpochs(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, useConnection := range map[string]func(*harness, *fixture.Device){
 		"Sync": func(h *harness, d *fixture.Device) { h.requireNoError(d.Sync(h.ctx)) },
 		"background": func(h *harness, d *fixture.Device) {

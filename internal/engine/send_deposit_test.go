@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestMessageAccompaniesTheDepositForItsOwnEpochOnly(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		epochOffset uint64
 		// expected tells for each of the first attempts whether it has a deposit_version.

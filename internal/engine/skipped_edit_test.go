@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestEditSucceedsIfAResyncSkipsItsCarryingCommit(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, kind := range []engine.MemberChangeKind{engine.MemberRemoved, engine.MemberAdded} {
 		t.Run(kind.String(), func(t *testing.T) {
 			h := newHarness(t)

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -44,6 +45,7 @@ func (c *compromisedDevice) approveNewDevice(welcomeGroup *virtualclient.InnerGr
 }
 
 func TestRevocationAfterLinkByStolenApprover(t *testing.T) {
+	tier.SkipIfShort(t)
 	approveWithCursor := func(cursor *storepb.TransferredGroup, hasSecrets bool) func(*compromisedDevice) *fixture.Device {
 		return func(c *compromisedDevice) *fixture.Device {
 			encoded, err := cursor.MarshalVT()

@@ -103,6 +103,7 @@ func TestRemovalOfAnEvictedUserCannotBeHidden(t *testing.T) {
 }
 
 func TestJoinerVerifiesAnEvictionFromEitherKindOfEvidence(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, isExpired := range map[string]bool{"the commits have expired": true, "no committer attests": false} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster/peer/peertest"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 const (
@@ -115,6 +116,7 @@ func TestFullLaneIsBoundedAndDelaysNoOtherLane(t *testing.T) {
 }
 
 func TestSilentPeerFailsCallsButSlowHandlerDoesNot(t *testing.T) {
+	tier.SkipIfShort(t)
 	p := startPair(t, newClusterTLS())
 	p.server.RegisterHandler(methodCustom, func(_ NodeID, _ Message, reply ReplyFunc) {
 		time.AfterFunc((timeoutTicks+6)*monitorInterval, func() { reply(nil, nil) })

@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -35,6 +36,7 @@ var (
 )
 
 func TestInterleavingsKeepPromises(t *testing.T) {
+	tier.SkipIfShort(t)
 	scenarios := map[string][]action{
 		"join and refresh":           {addAction, revokeAction, refreshAction},
 		"lost epoch and retry":       {addAction, otherCommitAction, addAgainAction, revokeAction},

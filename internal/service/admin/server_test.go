@@ -20,6 +20,7 @@ import (
 	"korvel.example/korvel/internal/service/signin"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -120,6 +121,7 @@ func TestLargestUndoFitsTheRequestLimit(t *testing.T) {
 }
 
 func TestListsAreMergedAcrossShards(t *testing.T) {
+	tier.SkipIfShort(t)
 	client, ctx := korvelgrpc.NewAdminClient(dialNode(t)), newSignedInContext(t, signin.DevelopmentAdministrator)
 	var users []string
 	for index := range 9 {

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouptest"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -65,6 +66,7 @@ func (g *testGroup) loadEpoch(reader shard.Reader) (epoch *group.Epoch, err erro
 
 // Release 0.3.0 let an addition take the leaf of an evicted user.
 func TestEvictedUserRejoinsAFullGroupThatTakesNoAddition(t *testing.T) {
+	tier.SkipIfShort(t)
 	g := newTestGroup(korvelv1.MaxGroupMembers)
 	evicted := g.authority.NewMember("evicted")
 	state := &korvelv1.GetGroupInfoResponse{GroupInfo: g.creator.SignGroupInfo(), Tree: grouptest.Must(g.epoch.Public.Tree().Marshal())}

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/service/servicepb"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -51,6 +52,7 @@ func subscribe(machine *group.Machine, store shard.Reader, id group.ID, user str
 
 // The first replica gets no hints. The others get them after a random delay, and evict or restart meanwhile.
 func TestOutdatedHintsNeverAffectAResult(t *testing.T) {
+	tier.SkipIfShort(t)
 	const groupCount, userCount = 24, 3
 	random, authority := rand.New(rand.NewPCG(3, 4)), grouptest.NewAuthority()
 	admitter, owner := group.NewAdmitter(authority.IssuerKeys, authority.SenderKey), authority.NewMember("owner")

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/service/servicepb"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -24,6 +25,7 @@ func (r *countingReader) Get(key []byte) ([]byte, bool) {
 }
 
 func TestLoadingAnEpochReadsFewRows(t *testing.T) {
+	tier.SkipIfShort(t)
 	const maxReadCount = 2 + 2*15
 	g := newTestGroup(400)
 	for index := range 280 {

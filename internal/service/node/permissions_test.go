@@ -25,6 +25,7 @@ import (
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func isRefusal(err error) bool { return err != nil && strings.Contains(err.Error(), "does not permit") }
@@ -85,6 +86,7 @@ func TestCertificatePermitsOnlyTheCallsOfItsRole(t *testing.T) {
 }
 
 func TestOperatorCertificateBacksUpAndResumes(t *testing.T) {
+	tier.SkipIfShort(t)
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
 	enrolUser(ctx, t, f, "ama")
 	requireNoError(t, node.RunAsOperator(ctx, writeOperatorFiles(t, f.Cluster), func(client *cluster.Node) error {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func isDiscoveryRequest(request *http.Request) bool {
@@ -14,6 +16,7 @@ func isDiscoveryRequest(request *http.Request) bool {
 }
 
 func TestKeySetThatTakesFiveSecondsIsDownloaded(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	requireError(t, verifyTokenThrough(t, func(request *http.Request) *http.Response {
 		if !isDiscoveryRequest(request) {

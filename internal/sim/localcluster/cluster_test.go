@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // parentVariable makes the test binary start a cluster in the directory that it names.
@@ -98,6 +99,7 @@ func TestStartReportsNodeFailureAndDeletesDirectory(t *testing.T) {
 }
 
 func TestFaultsTakeEffectAndHeal(t *testing.T) {
+	tier.SkipIfShort(t)
 	ctx, cluster := t.Context(), startCluster(t, Options{EnablePartitions: true})
 	placement, err := cluster.FindAccountShard(ctx, "kofi")
 	requireNoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/sim/workload"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func buildPlan(t *testing.T, name string, seed int64) *Plan {
@@ -135,6 +136,7 @@ func TestOrganizationsAreIndependentAndShareTheTraffic(t *testing.T) {
 }
 
 func TestAssignUsersKeepsOrganizationsApart(t *testing.T) {
+	tier.SkipIfShort(t)
 	p, workers := buildPlan(t, "peak", 1), Workers{Count: 80, SiblingCount: 10, ReservesProbeWorker: true}
 	organizations, workerCounts := map[int32]*Organization{}, map[int]int{}
 	for user, worker := range p.AssignUsers(workers) {
@@ -153,6 +155,7 @@ func TestAssignUsersKeepsOrganizationsApart(t *testing.T) {
 }
 
 func TestAssignUsersBoundsTheConnectionsOfAWorker(t *testing.T) {
+	tier.SkipIfShort(t)
 	p := buildPlan(t, "peak", 1)
 	for workerCount := 19; workerCount < 50; workerCount++ {
 		connectionCounts := make([]int, workerCount)

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // restoreLogMarks makes the nodes start as if their machines had not been rebooted, so that two are a quorum.
@@ -41,6 +42,7 @@ func (a *archive) waitForAccountLog(nodes []*localcluster.Node, text string) {
 // The three nodes of release 0.1.0 have flushed at different entries. The second archive is that cluster after release
 // 0.2.0 has made its replicas diverge. Node 1 has served, and the ledger position is higher on node 2 and lower on node 3.
 func TestUpgradeMakesReplicasEqualAndRevokesNobody(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	revokedStores := map[string][]string{"version1-replicas": {"kofi-laptop"}, "version2-divergent": {"kofi-laptop", "esi-laptop"}}
 	for _, test := range []struct {

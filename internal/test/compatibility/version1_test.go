@@ -7,16 +7,19 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/cluster/restore"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 )
 
 // TestVersion1DataOpens uses the archive that testdata/generate.go describes. Kofi's revocation is
 // done. Ama's revocation, the third group and the last messages are only in the Raft log.
 func TestVersion1DataOpens(t *testing.T) {
+	tier.SkipIfShort(t)
 	verifyStoredData(t, startArchive(t, "testdata/version1.zip", 0))
 }
 
 func TestVersion1RecordsMoveToSegments(t *testing.T) {
+	tier.SkipIfShort(t)
 	a := startArchive(t, "testdata/version1.zip", time.Second)
 	for a.cluster.CountSegments() < 2 {
 		a.requireNoError(a.ctx.Err())
@@ -26,6 +29,7 @@ func TestVersion1RecordsMoveToSegments(t *testing.T) {
 }
 
 func TestVersion1DataIsRestoredAfterTheUpgrade(t *testing.T) {
+	tier.SkipIfShort(t)
 	a, directory := startArchive(t, "testdata/version1.zip", 0), t.TempDir()
 	a.requireNoError(a.cluster.CreateBackup(a.ctx, directory))
 	phone := a.openDevice("ama-phone")
@@ -42,6 +46,7 @@ func TestVersion1DataIsRestoredAfterTheUpgrade(t *testing.T) {
 
 // Ama's phone has not connected since the upgrade, and a sender evicts her.
 func TestVersion1DeviceReadsTheMessagesOfItsEviction(t *testing.T) {
+	tier.SkipIfShort(t)
 	a := startArchive(t, "testdata/version1.zip", 0)
 	yaw := a.openDevice("yaw-desktop")
 	for !a.fetchRevocation("ama-laptop").Sealed {

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/cluster/restore"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 const version2Path = "testdata/version2.zip"
@@ -39,6 +40,7 @@ func TestUserEvictedByVersion2ReadsMessagesSentAfterTheUpgrade(t *testing.T) {
 }
 
 func TestVersion2BackupIsRestoredWithItsLedger(t *testing.T) {
+	tier.SkipIfShort(t)
 	verifyBackupAndLedger(startArchive(t, version2Path, 0))
 }
 

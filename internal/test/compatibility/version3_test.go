@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -48,6 +49,7 @@ func TestVersion3MessagesAcknowledgedUnderLoadAreDelivered(t *testing.T) {
 }
 
 func TestVersion3StoreAnnouncesACatchUpKey(t *testing.T) {
+	tier.SkipIfShort(t)
 	a := startArchive(t, version3Path, 0)
 	config := a.buildConfig("kofi-phone")
 	secrets, err := engine.ReadSecrets(config.Store)

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // withGenerationCheck fails the test if the devices that share the option use a generation twice.
@@ -28,6 +29,7 @@ func (s *scenario) withGenerationCheck() option {
 }
 
 func TestRestoredAndClonedDevicesConverge(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, isClone := range []bool{false, true} {
 		t.Run(fmt.Sprint("clone=", isClone), func(t *testing.T) {
 			s := newScenario(t, nil)
@@ -100,6 +102,7 @@ func (s *scenario) verifyConvergence(siblings ...*fixture.Device) {
 
 // No device but the copies of the phone survives the revocation.
 func TestCopiesConvergeWithNoOtherSibling(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		copyCount, missedLinkCount     int
 		isOriginalClosed, isConcurrent bool

@@ -16,6 +16,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -113,6 +114,7 @@ func (s *scenario) isLaptopRevoked() bool {
 }
 
 func TestRevocationSurvivesACrashAfterEveryStep(t *testing.T) {
+	tier.SkipIfShort(t)
 	// Each subtest tries every subtestCount-th step, which bounds its duration.
 	const subtestCount = 4
 	for _, hasSuccessor := range []bool{false, true} {

@@ -66,6 +66,7 @@ func TestRevocationSurvivesLostReplies(t *testing.T) {
 }
 
 func TestRevocationResumesAfterReporterStops(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, refreshedCount := range []uint32{0, 1, 20} {
 		for _, hasSuccessor := range []bool{true, false} {
 			t.Run(fmt.Sprintf("refreshed=%d/successor=%t", refreshedCount, hasSuccessor), func(t *testing.T) {
@@ -126,6 +127,7 @@ func TestBusyGroupCannotStarveRefresh(t *testing.T) {
 }
 
 func TestAdministratorRevokesUsersWhoShareGroups(t *testing.T) {
+	tier.SkipIfShort(t)
 	s := newScenario(t, nil)
 	var laptops, phones []*fixture.Device
 	var users []string
@@ -152,6 +154,7 @@ var stolenDeviceActions = []string{
 }
 
 func TestStolenDeviceActions(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, action := range stolenDeviceActions {
 		t.Run(action, func(t *testing.T) {
 			s := newScenario(t, nil)

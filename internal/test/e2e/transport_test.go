@@ -61,6 +61,7 @@ var streamOpeners = map[string]transport.OpenStreamFunc{"WebSocket": nil, "gRPC"
 
 // A revocation's own requests, and those of earlier SDKs, are not fragmented.
 func TestFrameThatOutlastsTheReadTimeoutIsAnswered(t *testing.T) {
+	tier.SkipIfShort(t)
 	for name, openStream := range streamOpeners {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, nil)

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"strings"
 	"testing"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 var omittedStepCount = flag.Int("omit-steps", 0, "number of steps at the end of each prefix that the search chooses instead")
@@ -166,6 +168,7 @@ var scenarios = []scenario{
 }
 
 func TestRulesKeepTheInvariants(t *testing.T) {
+	tier.SkipIfShort(t)
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
