@@ -70,7 +70,7 @@ func (s *adminSession) startJob(ctx context.Context, list *listFile) (targets []
 			break
 		}
 		targets = mergeTargets(targets, list, resolved.Devices)
-		request := &korvelv1.StartRevocationJobRequest{}
+		request := &korvelv1.StartRevocationJobRequest{SavedUnixMs: list.savedUnixMs}
 		for _, target := range targets {
 			if target.err == nil {
 				request.Devices = append(request.Devices, target.listed)

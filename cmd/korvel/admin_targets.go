@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,9 +9,11 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"korvel.example/korvel/internal/service/admin/devicelist"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // revocationTarget is one device that a command revokes or watches.
@@ -94,9 +97,27 @@ func joinFailures(failures []error) error {
 
 type devicePredicate = func(*korvelv1.Device) bool
 
-func isRevoked(device *korvelv1.Device) bool { return device.State == korvelv1.Device_REVOKED }
+var isRevoked, isUnrevoked devicePredicate = devicelist.IsRevoked, devicelist.IsUnrevoked
 
-func isUnrevoked(device *korvelv1.Device) bool { return !isRevoked(device) }
+// selectingClient adds the typed device to the requests that act on a revoked one, so that the service checks their key.
+type selectingClient struct {
+	korvelgrpc.AdminClient
+	selector string
+}
+
+func (c selectingClient) UndoMembershipChanges(
+	ctx context.Context, request *korvelv1.UndoMembershipChangesRequest, options ...grpc.CallOption,
+) (*korvelv1.UndoMembershipChangesResponse, error) {
+	request.Selector = c.selector
+	return c.AdminClient.UndoMembershipChanges(ctx, request, options...)
+}
+
+func (c selectingClient) DecideReview(
+	ctx context.Context, request *korvelv1.DecideReviewRequest, options ...grpc.CallOption,
+) (*korvelv1.UndoMembershipChangesResponse, error) {
+	request.Selector = c.selector
+	return c.AdminClient.DecideReview(ctx, request, options...)
+}
 
 // selectDeviceKey is devicelist.SelectDevice with an exit code.
 func selectDeviceKey(devices []*korvelv1.Device, selector string, isPreferred devicePredicate) ([]byte, error) {

@@ -28,7 +28,7 @@ func (s *adminSession) openReview(ctx context.Context, arguments []string) (*kor
 	if err != nil {
 		return nil, nil, err
 	}
-	client := admin.NewReviewClient(s.client, arguments[0])
+	client := admin.NewReviewClient(selectingClient{s.client, arguments[1]}, arguments[0])
 	review, err := client.GetReview(ctx, key)
 	return review, client.DecideReview, err
 }

@@ -44,7 +44,7 @@ func (s *adminSession) newChangeCommands() []*cobra.Command {
 	c.openReview = s.openReview
 	c.openClient = func(ctx context.Context, arguments []string, since time.Time) (changeClient, error) {
 		key, err := s.findRevokedKey(ctx, arguments[0], arguments[1])
-		return admin.NewUndoClient(s.client, arguments[0], key, since), err
+		return admin.NewUndoClient(selectingClient{s.client, arguments[1]}, arguments[0], key, since), err
 	}
 	return c.buildCommands()
 }

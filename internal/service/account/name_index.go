@@ -137,6 +137,7 @@ func LookUpMany(reader shard.Reader, lookups *accountpb.Lookups) (*accountpb.Loo
 			scanRows(reader, tableDevice.buildUserKey(request.User, nil), nil, func(row *accountpb.DeviceRow) bool {
 				entry.Devices = append(entry.Devices, &korvelv1.Device{
 					Key: row.Device.Key, Name: row.Device.Name, State: row.Device.State, CreatedUnixMs: row.Device.CreatedUnixMs,
+					RevocationCount: row.Device.RevocationCount,
 				})
 				return true
 			})

@@ -15,6 +15,7 @@ import (
 	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/account/accountservice"
+	"korvel.example/korvel/internal/service/admin/devicelist"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -87,7 +88,8 @@ func (s *Server) callSelectedAccount(
 		return nil, err
 	}
 	target.User = caller.User
-	err = accountservice.CheckSelections(ctx, s.config.Router, caller.Organization, []*korvelv1.DeviceReference{target})
+	err = accountservice.CheckSelections(ctx, s.config.Router, caller.Organization, []*korvelv1.DeviceReference{target},
+		devicelist.NewReselector(request))
 	if err != nil {
 		return nil, convertServiceError(err)
 	}

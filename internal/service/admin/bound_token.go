@@ -19,6 +19,7 @@ import (
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account/accountservice"
+	"korvel.example/korvel/internal/service/admin/devicelist"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -144,7 +145,8 @@ func checkSignedTarget(ctx context.Context, router shard.Router, identity *signi
 	if request, isSelecting := signed.(selectingRequest); isSelecting && request.GetSelector() != "" {
 		target := buildTarget(request)
 		target.User = input.Caller.User
-		return accountservice.CheckSelections(ctx, router, identity.Organization, []*korvelv1.DeviceReference{target})
+		return accountservice.CheckSelections(ctx, router, identity.Organization, []*korvelv1.DeviceReference{target},
+			devicelist.NewReselector(input.Request))
 	}
 	request, isSigned := signed.(interface{ GetUser() string })
 	if !isSigned {

@@ -24,7 +24,7 @@ func (s *Server) UndoMembershipChanges(
 	ctx context.Context, request *korvelv1.UndoMembershipChangesRequest,
 ) (*korvelv1.UndoMembershipChangesResponse, error) {
 	body := &korvelv1.Request_UndoMembershipChanges{UndoMembershipChanges: request}
-	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	response, err := s.callSelectedAccount(ctx, buildTarget(request), &korvelv1.Request{Body: body})
 	return response.GetUndo(), err
 }
 
@@ -37,7 +37,8 @@ func (s *Server) GetReview(ctx context.Context, request *korvelv1.GetReviewReque
 // DecideReview implements korvelgrpc.AdminServer.
 func (s *Server) DecideReview(ctx context.Context, request *korvelv1.DecideReviewRequest) (*korvelv1.UndoMembershipChangesResponse, error) {
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
-	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: &korvelv1.Request_DecideReview{DecideReview: request}})
+	body := &korvelv1.Request_DecideReview{DecideReview: request}
+	response, err := s.callSelectedAccount(ctx, buildTarget(request), &korvelv1.Request{Body: body})
 	return response.GetUndo(), err
 }
 

@@ -169,7 +169,9 @@ type UndoMembershipChangesRequest struct {
 	// Selects every change, including any that an added user has made since the list was read.
 	All bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
 	// Required of a device, with the action UNDO.
-	SignIn        *SignIn `protobuf:"bytes,7,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	SignIn *SignIn `protobuf:"bytes,7,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	// Only for an administrator. As in DeviceReference.
+	Selector      string `protobuf:"bytes,8,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *UndoMembershipChangesRequest) GetSignIn() *SignIn {
 		return x.SignIn
 	}
 	return nil
+}
+
+func (x *UndoMembershipChangesRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
 }
 
 type UndoMembershipChangesResponse struct {
@@ -379,6 +388,8 @@ type DecideReviewRequest struct {
 	DeviceKey []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	// Required of a device, with the action REVIEW.
 	SignIn *SignIn `protobuf:"bytes,3,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	// Only for an administrator. As in DeviceReference.
+	Selector string `protobuf:"bytes,7,opt,name=selector,proto3" json:"selector,omitempty"`
 	// Exactly one of the remaining fields is set.
 	// Elements of Review.devices to revoke, in one step. The reply does not wait for the acknowledgement.
 	RevokedKeys [][]byte `protobuf:"bytes,4,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
@@ -441,6 +452,13 @@ func (x *DecideReviewRequest) GetSignIn() *SignIn {
 	return nil
 }
 
+func (x *DecideReviewRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
+}
+
 func (x *DecideReviewRequest) GetRevokedKeys() [][]byte {
 	if x != nil {
 		return x.RevokedKeys
@@ -477,7 +495,7 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x1b.korvel.v1.MembershipChangeR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12/\n" +
-	"\x13needs_administrator\x18\x03 \x01(\bR\x12needsAdministrator\"\xef\x01\n" +
+	"\x13needs_administrator\x18\x03 \x01(\bR\x12needsAdministrator\"\x8b\x02\n" +
 	"\x1cUndoMembershipChangesRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -487,7 +505,8 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\n" +
 	"change_ids\x18\x05 \x03(\fR\tchangeIds\x12\x10\n" +
 	"\x03all\x18\x06 \x01(\bR\x03all\x12*\n" +
-	"\asign_in\x18\a \x01(\v2\x11.korvel.v1.SignInR\x06signIn\"\x81\x01\n" +
+	"\asign_in\x18\a \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1a\n" +
+	"\bselector\x18\b \x01(\tR\bselector\"\x81\x01\n" +
 	"\x1dUndoMembershipChangesResponse\x12,\n" +
 	"\x12removed_user_count\x18\x01 \x01(\rR\x10removedUserCount\x122\n" +
 	"\x15reinstated_user_count\x18\x02 \x01(\rR\x13reinstatedUserCount\"]\n" +
@@ -495,12 +514,13 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x8e\x02\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xaa\x02\n" +
 	"\x13DecideReviewRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12*\n" +
-	"\asign_in\x18\x03 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12!\n" +
+	"\asign_in\x18\x03 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1a\n" +
+	"\bselector\x18\a \x01(\tR\bselector\x12!\n" +
 	"\frevoked_keys\x18\x04 \x03(\fR\vrevokedKeys\x12;\n" +
 	"\x04undo\x18\x05 \x01(\v2'.korvel.v1.UndoMembershipChangesRequestR\x04undo\x128\n" +
 	"\x18closing_revocation_count\x18\x06 \x01(\x04R\x16closingRevocationCountB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"

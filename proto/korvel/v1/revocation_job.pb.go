@@ -324,8 +324,10 @@ type StartRevocationJobRequest struct {
 	Devices []*DeviceReference `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
 	// The rows of the source file that devices omits. The job only reports the number.
 	RejectedRowCount uint32 `protobuf:"varint,2,opt,name=rejected_row_count,json=rejectedRowCount,proto3" json:"rejected_row_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in ResolveDevicesRequest, for the devices with a selector.
+	SavedUnixMs   int64 `protobuf:"varint,3,opt,name=saved_unix_ms,json=savedUnixMs,proto3" json:"saved_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartRevocationJobRequest) Reset() {
@@ -368,6 +370,13 @@ func (x *StartRevocationJobRequest) GetDevices() []*DeviceReference {
 func (x *StartRevocationJobRequest) GetRejectedRowCount() uint32 {
 	if x != nil {
 		return x.RejectedRowCount
+	}
+	return 0
+}
+
+func (x *StartRevocationJobRequest) GetSavedUnixMs() int64 {
+	if x != nil {
+		return x.SavedUnixMs
 	}
 	return 0
 }
@@ -1118,10 +1127,11 @@ const file_proto_korvel_v1_revocation_job_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1a\n" +
 	"\bselector\x18\x03 \x01(\tR\bselector\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x7f\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xa3\x01\n" +
 	"\x19StartRevocationJobRequest\x124\n" +
 	"\adevices\x18\x01 \x03(\v2\x1a.korvel.v1.DeviceReferenceR\adevices\x12,\n" +
-	"\x12rejected_row_count\x18\x02 \x01(\rR\x10rejectedRowCount\"\x9b\x02\n" +
+	"\x12rejected_row_count\x18\x02 \x01(\rR\x10rejectedRowCount\x12\"\n" +
+	"\rsaved_unix_ms\x18\x03 \x01(\x03R\vsavedUnixMs\"\x9b\x02\n" +
 	"\rRevocationJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\radministrator\x18\x02 \x01(\tR\radministrator\x12&\n" +

@@ -138,6 +138,7 @@ func (m *StartRevocationJobRequest) CloneVT() *StartRevocationJobRequest {
 	}
 	r := new(StartRevocationJobRequest)
 	r.RejectedRowCount = m.RejectedRowCount
+	r.SavedUnixMs = m.SavedUnixMs
 	if rhs := m.Devices; rhs != nil {
 		tmpContainer := make([]*DeviceReference, len(rhs))
 		for k, v := range rhs {
@@ -703,6 +704,11 @@ func (m *StartRevocationJobRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedUnixMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.RejectedRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedRowCount))
@@ -1477,6 +1483,9 @@ func (m *StartRevocationJobRequest) SizeVT() (n int) {
 	}
 	if m.RejectedRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectedRowCount))
+	}
+	if m.SavedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2466,6 +2475,25 @@ func (m *StartRevocationJobRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectedRowCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedUnixMs", wireType)
+			}
+			m.SavedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/account/accountpb"
+	"korvel.example/korvel/internal/service/admin/devicelist"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -89,7 +90,7 @@ func (s *service) startJob(
 	if err != nil {
 		return nil, err
 	}
-	err = CheckSelections(ctx, s.router, caller.Organization, request.Devices)
+	err = CheckSelections(ctx, s.router, caller.Organization, request.Devices, devicelist.NewListReselector(request.SavedUnixMs))
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/admin/devicelist"
@@ -13,7 +12,9 @@ import (
 
 // CheckSelections refuses a device with a selector unless its name and selector mean it. A client takes the user ID and the
 // key from a node's reply, so a gateway could otherwise choose the device that an administrator signs for.
-func CheckSelections(ctx context.Context, router shard.Router, organization string, devices []*korvelv1.DeviceReference) error {
+func CheckSelections(
+	ctx context.Context, router shard.Router, organization string, devices []*korvelv1.DeviceReference, reselect devicelist.Reselector,
+) error {
 	var selected []*korvelv1.DeviceReference
 	var rows []*korvelv1.ListRow
 	for _, device := range devices {
@@ -24,12 +25,14 @@ func CheckSelections(ctx context.Context, router shard.Router, organization stri
 	resolutions := ResolveUsers(ctx, router, organization, rows)
 	for index, device := range selected {
 		name := rows[index].User
-		isSelected := func(listed *korvelv1.Device) bool {
-			return bytes.Equal(listed.Key, device.DeviceKey) && devicelist.MatchesSelector(listed, device.Selector)
-		}
-		if resolution := resolutions[name]; resolution.Err != nil {
+		resolution := resolutions[name]
+		if resolution.Err != nil {
 			return resolution.Err
-		} else if resolution.Entry.User != device.User || !slices.ContainsFunc(resolution.Entry.Devices, isSelected) {
+		}
+		key, err := reselect(resolution.Entry.Devices, device)
+		if korvelv1.GetErrorCode(err) == korvelv1.Error_INVALID_ARGUMENT {
+			return err
+		} else if err != nil || resolution.Entry.User != device.User || !bytes.Equal(key, device.DeviceKey) {
 			return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "user %q with device %.200q does not mean device %.32x of user %.255q",
 				name, device.Selector, device.DeviceKey, device.User)
 		}

@@ -17,6 +17,12 @@ const minIDPrefixLength = 8
 
 func isActive(device *korvelv1.Device) bool { return device.State == korvelv1.Device_ACTIVE }
 
+// IsRevoked is the preference of SelectDevice for every action but a revocation.
+func IsRevoked(device *korvelv1.Device) bool { return device.State == korvelv1.Device_REVOKED }
+
+// IsUnrevoked is the preference of SelectDevice for a revocation.
+func IsUnrevoked(device *korvelv1.Device) bool { return !IsRevoked(device) }
+
 // HasActiveDevice reports whether one of devices is active, and its key is not in excludedKeys.
 func HasActiveDevice(devices []*korvelv1.Device, excludedKeys map[string]bool) bool {
 	return slices.ContainsFunc(devices, func(device *korvelv1.Device) bool {
@@ -28,8 +34,8 @@ func hasIDPrefix(device *korvelv1.Device, selector string) bool {
 	return len(selector) >= minIDPrefixLength && strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
 }
 
-// MatchesSelector reports whether selector is the name of device or a prefix of its ID.
-func MatchesSelector(device *korvelv1.Device, selector string) bool {
+// matchesSelector reports whether selector is the name of device or a prefix of its ID.
+func matchesSelector(device *korvelv1.Device, selector string) bool {
 	return hasIDPrefix(device, selector) || strings.EqualFold(norm.NFC.String(device.Name), norm.NFC.String(selector))
 }
 
@@ -47,7 +53,7 @@ func SelectDevice(devices []*korvelv1.Device, selector string, isPreferred func(
 		if hasPrefix && len(selector) == hex.EncodedLen(len(device.Key)) {
 			return device.Key, nil
 		}
-		if MatchesSelector(device, selector) {
+		if matchesSelector(device, selector) {
 			matches, hasIDMatch = append(matches, device), hasIDMatch || hasPrefix
 		}
 	}
