@@ -13,7 +13,7 @@ processors, and from second 5 one of them offers ten times its share. Each figur
 | One limit for both kinds, and the delay of probes as a signal | 209; 311 | 184; 225 | 184; 176 | 188; 180 |
 | A target of 5 ms instead of 10 | 213; 287 | 152; 193 | 119; 131 | 111; 111 |
 
-[Performance](../docs/performance.md#one-organizations-surge) has the final figures. Fair queues were not measured alone.
+[The last section](#the-final-figures) has the final figures. Fair queues were not measured alone.
 
 ## Why fair queues are not enough
 
@@ -97,3 +97,15 @@ The limit on handshakes admits the last device after 14.7 s, and each of its 16 
 The kept changes give 20.3 to 21.8 s in eight runs, so **the test still fails**. Untried: returning the user's groups with the device's state, which saves one call of three.
 A lost zone is normal after 9 to 11 s as before, of which the limit on handshakes needs 5.5 and the detection 2.5. In four of eleven runs the p99 exceeds 1 s again, 4 s after the zone's return.
 The first devices then move back while the returned nodes still catch up. No fix was tried.
+
+## The final figures
+
+`TestFaultSurgeOfOneOrganizationDelaysTheOthers`, in virtual time, one run each. Ten organizations use about 70% of a resource, and one then offers ten times its share.
+The cells have the p99 of the others' acknowledgements and deliveries in ms, including the onset. The goal is twice the control. Their revocations of 20 groups took under 0.4 s.
+
+| Saturated resource | Control | Surge of messages | Surge of commits |
+|---|---|---|---|
+| The gateways' links | 160; 188 | 225; 287 | 172; 209 |
+| Processors | 86; 82 | 135; 147 | 119; 125 |
+
+Another seed reached **2.5 times** its control, and refreshes are [not limited](#not-solved).

@@ -15,7 +15,8 @@ import (
 // therefore signs a second time, with the same key: the FramedContentTBS without any encrypted path secret,
 // followed by the new confirmed transcript hash. The receiver checks its path secret against the signed public
 // keys. The confirmation tag, which depends on the old init secret, replaces the membership tag.
-// commit_binding.go makes the content of both forms equal.
+// commit_binding.go makes the content of both forms equal. A wrong path secret or confirmation tag makes the commit
+// malformed in either form. After any other failure the receiver should fetch the complete commit.
 
 const abridgedCommitLabel = "Korvel AbridgedCommitTBS"
 

@@ -81,6 +81,29 @@
 // resyncs enough groups to make it fit. A device that missed several joins to one group reads from the earliest that
 // the log still has and that it can follow. After 64 that it cannot follow, it takes the latest.
 //
+// # Deletion of secrets
+//
+//   - A message key: when its message has been processed, or accepted by the service.
+//   - Unused message keys of past epochs: after three more epochs, or at once after a refresh or a removal. A
+//     desynchronized device keeps them until it has joined again.
+//   - An earlier epoch's external key, and a desynchronized device's tree keys: when it has entered an epoch whose
+//     published external_pub is right, or is removed.
+//   - The key of a transfer to a resynced sibling: when the transfer has been read, and from memory 5 s later.
+//   - An operation secret: when its commit has been applied or refused. A sibling's stays until the device has read
+//     every group, which takes Sync, Disconnect, Close or about a minute online. An interruption postpones that to a
+//     later connection, and a lost link by 24 hours or more.
+//   - A KeyPackage seed: when its Welcome has been processed. Last-resort and unused seeds go with their derivation
+//     epoch.
+//   - A Replacement's seed: within a minute once the revocation is done and the device has read every commit that used
+//     it.
+//   - A derivation epoch: when no leaf, KeyPackage or unread record can refer to it. A signing key that may be an
+//     escrow key stays while a credential names it, and so do the latest 64 others.
+//   - A catch-up key: within a minute online after the device has followed an inner commit, or opened its sealed epoch.
+//   - The epoch chain: at the first inner commit after 90 days, or beyond 128 KiB. The latest eight epochs always stay.
+//
+// The epoch chain has each derivation epoch, encrypted to the inner leaves that have been replaced. At a removal it
+// restarts, encrypted only to leaves that the remaining devices have signed.
+//
 // # Untrusted siblings
 //
 // A thief can use a device before the report, and must not be able to prevent its revocation. Each item names an attack

@@ -1,6 +1,15 @@
 // Package restore returns a cluster to service after some of its shards were rolled back (P9).
 //
 // Every step is idempotent, and fences are lifted last. So a run that fails can be repeated.
+//
+// A recovery makes the cluster the archive's owner, and then takes these steps:
+//
+//  1. The cluster enters a new incarnation. It is in the high bits of later sequences and credential epochs, so every
+//     cursor still only rises.
+//  2. Each rolled-back shard replays its ledger. An account's devices and inner group are then as before the rollback.
+//  3. Each rolled-back group gets a RESTORE record, and refuses messages until a member has rebuilt it.
+//  4. Groups report their members to the accounts, which restores I5. Accounts reopen revocations (I6), give up their
+//     derivation epoch (I7) and their single-use KeyPackages, and seal stale leaves.
 package restore
 
 import (

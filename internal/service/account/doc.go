@@ -12,4 +12,11 @@
 //
 // The invariants are enforced in checkTransition (I1), checkCredentialCount (I2), prepareJoins
 // (I5), settleRevocations (I6) and takeGenerations (I7).
+//
+// # Joins
+//
+// The group's leader first records an intent in the account (PrepareJoin), which refuses stale KeyPackages and
+// credentials. The group then appends the commit, and a durable outbox reports the result. If no report arrives, the
+// account calls ResolveJoin, and the group either confirms the attempt or fences it, so that it can never apply. A
+// Replacement needs no intent, because the account already lists that group.
 package account

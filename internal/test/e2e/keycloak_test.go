@@ -80,6 +80,11 @@ func (b keycloakBrowser) submitForms(authorizationURL string) error {
 	return err
 }
 
+// TestRevocationStepsUpAtKeycloak needs a Keycloak server. Copy testdata/keycloak-realm.json to its
+// data/import/korvel-realm.json, and run:
+//
+//	bin/kc.sh start-dev --import-realm --http-host 127.0.0.1
+//	go test ./internal/test/e2e -run Keycloak -keycloak http://127.0.0.1:8080/realms/korvel
 func TestRevocationStepsUpAtKeycloak(t *testing.T) {
 	if *keycloakURL == "" {
 		t.Skip("-keycloak is not set")
