@@ -43,6 +43,8 @@ type connector struct {
 	// outageStartTime is that of the first of failureCount failures.
 	outageStartTime time.Time
 	restart         restartDetector
+	// hasReachedOtherNode means that a node which is no home accepted a TCP connection before the latest attempt.
+	hasReachedOtherNode bool
 	// nearestHome is nil until startNearestHomeSearch has started one.
 	nearestHome chan string
 }
@@ -77,10 +79,7 @@ func (c *connector) maintainConnection() {
 			c.waitBeforeDial(delay - backoff.DrawJitter(delay/2))
 			c.nodes.resumeAfter(conn.address) // After an outage of all nodes, the client needs no second move.
 		}
-		// Any other node must first read the user's groups, so the homes get two rounds unless they cannot be dialled.
-		if c.failureCount > 2*len(c.nodes.addresses) || c.nodes.failedDialCount > len(c.nodes.addresses) {
-			c.nodes.includeOtherNodes()
-		}
+		c.selectNextNodes()
 	}
 }
 

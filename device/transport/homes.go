@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -27,6 +28,48 @@ func (c *connection) offerHomes(addresses []string) {
 		default:
 		}
 	}
+}
+
+// selectNextNodes follows each failure. A node that is no home must first read all groups of the user, so the homes get
+// two rounds unless they cannot be dialled. Another node then gets one attempt, and only if the homes have failed again
+// after such a node was reached: until then the cause may be the client's own link. A revocation skips that check.
+// See journal/recovery.md.
+func (c *connector) selectNextNodes() {
+	nodes, hadReachedOtherNode := c.nodes, c.hasReachedOtherNode
+	c.hasReachedOtherNode = false
+	nodes.excludeOtherNodes()
+	switch homeCount := len(nodes.addresses); {
+	case len(nodes.otherAddresses) == 0, c.failureCount < 2*homeCount && nodes.failedDialCount < homeCount:
+	case hadReachedOtherNode || c.client.isUrgent():
+		nodes.includeOtherNodes()
+	default:
+		c.hasReachedOtherNode = c.probeOtherNodes()
+	}
+}
+
+// probeOtherNodes reports whether a node that is no home accepts a TCP connection within probeTimeout.
+func (c *connector) probeOtherNodes() bool {
+	ctx, cancel := context.WithTimeout(c.client.ctx, probeTimeout)
+	defer cancel()
+	dialed := newDialer(Config{Addresses: c.nodes.otherAddresses, DialContext: c.nodes.dialContext}).dialNextNode(ctx)
+	if dialed.err == nil {
+		_ = dialed.socket.Close()
+	}
+	return dialed.err == nil
+}
+
+// excludeOtherNodes reverses includeOtherNodes, unless d knows no homes. The order of the other nodes changes.
+func (d *dialer) excludeOtherNodes() {
+	if len(d.homes) == 0 || len(d.otherAddresses) > 0 {
+		return
+	}
+	d.skipToHome()
+	nextAddress := d.addresses[d.nextIndex]
+	isHome := func(address string) bool { return slices.Contains(d.homes, address) }
+	d.otherAddresses = slices.DeleteFunc(slices.Clone(d.addresses), isHome)
+	rand.Shuffle(len(d.otherAddresses), reflect.Swapper(d.otherAddresses))
+	d.addresses = slices.DeleteFunc(d.addresses, func(address string) bool { return !isHome(address) })
+	d.resumeAt(nextAddress)
 }
 
 // includeOtherNodes makes d dial the nodes that are no homes next.
@@ -61,8 +104,8 @@ func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bo
 	}
 	isOther := func(address string) bool { return address != d.preferredAddress && !slices.Contains(homes, address) }
 	if kept := slices.DeleteFunc(slices.Clone(d.addresses), isOther); len(kept) > 1 {
-		d.homes = slices.Clone(kept)
-		d.addresses, d.otherAddresses = kept, slices.DeleteFunc(d.addresses, func(address string) bool { return !isOther(address) })
+		d.homes = kept
+		d.excludeOtherNodes()
 	}
 	d.nextIndex = (slices.Index(d.addresses, currentAddress) + 1) % len(d.addresses)
 	return isChanged

@@ -2,9 +2,15 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"korvel.example/korvel/internal/test/bubble"
 )
 
 func TestDialerPrefersOnlyKnownHomes(t *testing.T) {
@@ -44,5 +50,71 @@ func TestClientMovesToItsHomeWithCallInFlight(t *testing.T) {
 	_, err := client.OpenSession("kofi", testKey, Handler{}).Call(ctx, sendRequest)
 	if err != nil {
 		t.Fatalf("the send, which only the home answers, failed: %v", err)
+	}
+}
+
+// connectWithHomes returns the first node that accepts a client which has three homes among 30 nodes, and has been
+// displaced from the preferred one. A dial to a node for which isReachable returns false times out.
+func connectWithHomes(t *testing.T, isReachable, hasCapacity func(address string) bool) (acceptingAddress string) {
+	homes := []string{"home0", "home1", "home2"}
+	client := &Client{stopped: make(chan struct{}), changed: make(chan struct{}), outage: make(chan struct{})}
+	client.ctx, client.cancel = context.WithCancelCause(t.Context())
+	client.sessionCount.Store(1)
+	client.config = Config{Addresses: slices.Clone(homes), PreferredAddress: homes[0], TLS: &tls.Config{}}
+	for index := range 27 {
+		client.config.Addresses = append(client.config.Addresses, fmt.Sprint("other", index))
+	}
+	client.config.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		if address == homes[0] || !isReachable(address) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		socket, _ := net.Pipe()
+		return socket, nil
+	}
+	client.config.OpenStream = func(_ context.Context, _ net.Conn, address string, _ *tls.Config) (Stream, error) {
+		if acceptingAddress == "" && hasCapacity(address) {
+			acceptingAddress = address
+			client.cancel(ErrClosed)
+		}
+		return nil, &connectionRefusal{}
+	}
+	c := newConnector(client)
+	c.nodes.adoptHomes(homes, homes[1])
+	defer time.AfterFunc(time.Minute, func() { client.cancel(ErrClosed) }).Stop()
+	c.maintainConnection()
+	return acceptingAddress
+}
+
+func isHomeAddress(address string) bool { return strings.HasPrefix(address, "home") }
+
+func acceptAnyAddress(string) bool { return true }
+
+func TestOutageOfTheClientsLinkKeepsItOnItsHomes(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		for duration := time.Second; duration < 30*time.Second; duration += 170 * time.Millisecond {
+			endTime := time.Now().Add(duration)
+			address := connectWithHomes(t, func(string) bool { return time.Now().After(endTime) }, acceptAnyAddress)
+			if !isHomeAddress(address) {
+				t.Errorf("after an outage of %v the client connected to %q, expected a home", duration, address)
+			}
+		}
+	})
+}
+
+func TestClientUsesAnotherNodeIfNoHomeAcceptsIt(t *testing.T) {
+	isOtherAddress := func(address string) bool { return !isHomeAddress(address) }
+	for name, test := range map[string]struct{ isReachable, hasCapacity func(string) bool }{
+		"unreachable homes": {isOtherAddress, acceptAnyAddress},
+		"full homes":        {acceptAnyAddress, isOtherAddress},
+	} {
+		bubble.RunTest(t, func(t *testing.T) {
+			const maxDuration = 10 * time.Second
+			startTime := time.Now()
+			address := connectWithHomes(t, test.isReachable, test.hasCapacity)
+			if duration := time.Since(startTime); address == "" || duration > maxDuration {
+				t.Errorf("%s: the client connected to %q after %v, expected at most %v", name, address, duration, maxDuration)
+			}
+		})
 	}
 }
