@@ -29,6 +29,9 @@ const (
 	retransmissionDelay  = 200 * time.Millisecond
 	// baseDelayDivisor is the inverse of the part of a foreign delay that one interval adds to the base.
 	baseDelayDivisor = 8
+	// A delay is sudden only above suddenDelayFactor times the target. Windows that share a saturated leader reach their
+	// minimum below that, while the others are still larger.
+	suddenDelayFactor = 2
 	// slowBaseDelayStep, in each interval, follows a route that has become longer.
 	slowBaseDelayStep = 50 * time.Microsecond
 )
@@ -183,12 +186,21 @@ func (w *Window) handleStandingDelay(now time.Duration) {
 	isAdopted := w.adoptUnresponsiveDelay()
 	switch interval := w.interval; {
 	case isAdopted:
+	case w.size == w.policy.MinSize && w.isSuddenDelay(interval.minDelay):
+		w.baseDelay, w.cautiousIntervalCount = w.baseDelay+interval.minDelay, 0
 	case w.size == w.policy.MinSize:
 		limit := max(cmp.Or(w.policy.MaxForeignDelay, math.MaxInt64), w.baseDelay+slowBaseDelayStep)
 		w.baseDelay = min(w.baseDelay+interval.minDelay/baseDelayDivisor, limit)
 	default:
 		w.reduceSize(max(interval.idealSizeSum/interval.sampleCount, min(w.size, interval.maxInFlight)/2), now)
 	}
+}
+
+// isSuddenDelay reports whether delay, which remains at the minimum size, is adopted at once, as that of a disk that has
+// become slow. A base above the target may not rise that way again: the windows that share a saturated leader would
+// each adopt the queue of the others. See journal/recovery.md.
+func (w *Window) isSuddenDelay(delay time.Duration) bool {
+	return w.policy.HasVariableDelay && w.baseDelay < w.policy.TargetDelay && delay > suddenDelayFactor*w.policy.TargetDelay
 }
 
 func (w *Window) reduceSize(size int64, now time.Duration) {

@@ -101,7 +101,8 @@ func TestVariableLatencyDoesNotLimitThroughput(t *testing.T) {
 		const requestCount, requestInterval = 6000, 5 * time.Millisecond
 		controller, random := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20}), rand.New(rand.NewPCG(1, 2))
 		for range requestCount {
-			r := &delayedRequest{latency: time.Duration(10+random.IntN(200)) * time.Millisecond}
+			latency := time.Duration(10+random.IntN(200)) * time.Millisecond
+			r := &delayedRequest{getLatency: func() time.Duration { return latency }}
 			controller.Admit(&r.Ticket, Request{Kind: traffic.KindMessage, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0)})
 			r.Submit(r)
 			time.Sleep(requestInterval)
@@ -113,11 +114,36 @@ func TestVariableLatencyDoesNotLimitThroughput(t *testing.T) {
 	})
 }
 
-type delayedRequest struct {
-	Ticket
-	latency time.Duration
+// The shard has unlimited capacity. Its syncs suddenly take long, and each covers the requests that started before it.
+func TestSlowSyncsDoNotLimitThroughput(t *testing.T) {
+	const requestInterval, healthyDuration, slowDuration = 8 * time.Millisecond, 4 * time.Second, 12 * time.Second
+	const syncDuration = 400 * time.Millisecond
+	bubble.RunTest(t, func(t *testing.T) {
+		controller, startTime := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20}), time.Now()
+		getLatency := func() time.Duration {
+			if elapsed := time.Since(startTime); elapsed > healthyDuration {
+				return 2*syncDuration - elapsed%syncDuration
+			}
+			return 30 * time.Millisecond
+		}
+		for time.Since(startTime) < healthyDuration+slowDuration {
+			r := &delayedRequest{getLatency: getLatency}
+			controller.Admit(&r.Ticket, Request{Kind: traffic.KindMessage, Session: new(Usage), Shard: shard.NewID(shard.KindGroup, 0)})
+			r.Submit(r)
+			time.Sleep(requestInterval)
+		}
+		if count := controller.CountBytes() / traffic.RequestOverheadBytes; count > int64(2*time.Second/requestInterval) {
+			t.Errorf("%d requests are unanswered after %v of slow syncs, expected those of at most 2 s", count, slowDuration)
+		}
+		time.Sleep(time.Minute)
+	})
 }
 
-func (r *delayedRequest) StartRequest()     { time.AfterFunc(r.latency, func() { r.Release(true) }) }
+type delayedRequest struct {
+	Ticket
+	getLatency func() time.Duration
+}
+
+func (r *delayedRequest) StartRequest()     { time.AfterFunc(r.getLatency(), func() { r.Release(true) }) }
 func (r *delayedRequest) IsAbandoned() bool { return false }
 func (r *delayedRequest) ExpireRequest()    { r.Release(false) }
