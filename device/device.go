@@ -32,6 +32,8 @@ func Enrol(ctx context.Context, config Config) (*Device, error) {
 //
 // It returns once it has joined every group, so the device can read each message that is sent later. If ctx ends
 // during that wait, the recovery stands: with the same store, Recover waits again and Open returns the device at once.
+// It skips a group that refuses the join. If the sign-in owns no account, it returns ErrNotEnrolled. In a cluster that
+// was ever restored it creates the account instead, if the name is free.
 func Recover(ctx context.Context, config Config) (*Device, error) {
 	return wrapDevice(startEngine(ctx, config, engine.Recover))
 }

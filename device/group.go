@@ -92,6 +92,7 @@ func (d *Device) ListMembers(id GroupID) (users []string, err error) {
 }
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
+// It waits up to 10 s for the KeyPackage of a user who has a connected device.
 func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
 	return d.engine.AddMembers(ctx, id, users...)
 }

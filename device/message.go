@@ -101,6 +101,8 @@ func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Positi
 // or the service's retention period if that is shorter, this device's calls with the same group and key
 // log one message and return its Position. A call with another plaintext returns ErrInvalidArgument.
 // key has 1 to 255 bytes, and should be random.
+// If a restore has lost the message, it is sent again. If the user is no longer a member by then, the error is both
+// ErrOutcomeUnknown and ErrNotMember.
 func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, key string) (Position, error) {
 	return d.engine.SendWithKey(ctx, id, plaintext, key)
 }

@@ -31,6 +31,7 @@ func (l *Link) Wait(ctx context.Context) (*Device, error) { return wrapDevice(l.
 func (l *Link) Close() error { return l.engine.Close() }
 
 // ApproveLink adds the device that shows code, and transfers the state of every group to it.
+// It ignores case, spaces and hyphens in code.
 func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	return d.engine.ApproveLink(ctx, code)
 }

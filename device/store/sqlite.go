@@ -60,6 +60,7 @@ type SQLite struct {
 
 // OpenSQLite opens or creates the store at path. key is KeyBytes random bytes that the application
 // keeps elsewhere, such as in the operating system's keychain.
+// It deletes a -wal file that belongs to another state of the store.
 func OpenSQLite(path string, key []byte) (*SQLite, error) {
 	aead, err := chacha20poly1305.NewX(key)
 	if err != nil {

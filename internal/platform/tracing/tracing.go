@@ -2,6 +2,14 @@
 //
 // The trace of a message or commit is identified by a hash of its last bytes. A gateway that pushes the
 // record computes the same identity, so neither the log nor the push stream carries a trace context.
+//
+// The spans are:
+//
+//   - gateway.request covers a request from admission to response. Its events end the waits for the shard's window, the
+//     lease and the leader.
+//   - leader.request covers the request on the shard's leader.
+//   - log.propose covers the replication, disk sync and application of one command.
+//   - gateway.push covers a record on each gateway, from its arrival until its first push.
 package tracing
 
 import (
