@@ -315,7 +315,7 @@ func startClusterWithArchiveMounts(t *testing.T) *testCluster {
 // P7. No chunk reveals the switch, because the shard writes none after the first of a term.
 func TestSegmentInACopyOfTheArchiveIsNotListed(t *testing.T) {
 	c := startClusterWithArchiveMounts(t)
-	c.callForSegments(ledgerAddSegment, 1)
+	c.addSegments(1)
 	waitUntil(t, "a refused segment", func() (bool, any) {
 		for _, id := range firstNodes { // Any of them may lead.
 			c.machines[id].archive.Objects.Store(c.archive.Objects.Load().Clone())

@@ -31,7 +31,7 @@ func TestRightVolumesServeAfterAStartOnEmptyOnes(t *testing.T) {
 		c.machines[id].disk = volume
 	}
 	c.startInitialMembers()
-	c.callForSegments(ledgerReadSegment, 1, 2, 3)
+	c.requireServedSegments(1, 2, 3)
 }
 
 func TestDiskFromBeforeARestoreIsRebuilt(t *testing.T) {

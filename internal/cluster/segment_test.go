@@ -72,16 +72,26 @@ func (s *ledgerService) serveSegmentRequest(ctx context.Context, method shard.Me
 	return nil, err
 }
 
-func (c *testCluster) callForSegments(method shard.Method, numbers ...byte) {
+// addSegments prepares a test. A new leader refuses segments until its archive is confirmed, so the idempotent call is
+// repeated after a refusal, as the group service does.
+func (c *testCluster) addSegments(numbers ...byte) {
 	c.t.Helper()
-	ctx := c.t.Context()
-	if method == ledgerAddSegment { // It only prepares a test.
-		ctx = c.createSlowCallContext()
-	}
 	for _, number := range numbers {
-		reply, err := c.gateway.Router().Call(ctx, accountShard, method, []byte{number})
+		var err error
+		waitUntil(c.t, "a leader with a confirmed archive", func() (bool, any) {
+			_, err = c.gateway.Router().Call(c.createSlowCallContext(), accountShard, ledgerAddSegment, []byte{number})
+			return !errors.Is(err, shard.ErrNotApplied) && !errors.Is(err, shard.ErrOutcomeUnknown), err
+		})
 		requireNoError(c.t, err)
-		if method == ledgerReadSegment && !bytes.Equal(reply, buildSegmentValue(uint64(number))) {
+	}
+}
+
+func (c *testCluster) requireServedSegments(numbers ...byte) {
+	c.t.Helper()
+	for _, number := range numbers {
+		reply, err := c.gateway.Router().Call(c.t.Context(), accountShard, ledgerReadSegment, []byte{number})
+		requireNoError(c.t, err)
+		if !bytes.Equal(reply, buildSegmentValue(uint64(number))) {
 			c.t.Fatalf("segment %d has a wrong value of %d bytes", number, len(reply))
 		}
 	}
@@ -90,7 +100,7 @@ func (c *testCluster) callForSegments(method shard.Method, numbers ...byte) {
 func startClusterWithSegments(t *testing.T, nodeCount int, configure ...func(*Config)) *testCluster {
 	t.Parallel()
 	c := startTestCluster(t, nodeCount, append(configure, useOneGroupShard)...)
-	c.callForSegments(ledgerAddSegment, 1, 2, 3)
+	c.addSegments(1, 2, 3)
 	return c
 }
 
@@ -154,7 +164,7 @@ func TestRecoveredClustersReadTheSegmentsOfTheirPredecessors(t *testing.T) {
 		if number > 1 {
 			c = c.recoverOnNewMachines(c.waitForBackup(), 1)
 		}
-		c.callForSegments(ledgerAddSegment, number)
+		c.addSegments(number)
 	}
 	c.requireSegments(1)
 	source, _ := c.createBackup()
@@ -171,7 +181,7 @@ func TestLostSegmentIsUnavailableAndBlocksNoBackup(t *testing.T) {
 	requireNoError(t, source.VerifyShards(t.Context(), source.ListShards(), ignoreProgress))
 	for _, cluster := range []*testCluster{c, startRestoredCluster(t, source, 1)} {
 		cluster.requireUnavailableSegment(2)
-		cluster.callForSegments(ledgerReadSegment, 1, 3)
+		cluster.requireServedSegments(1, 3)
 	}
 	requireNoError(t, flipMiddleBit(vfs.Default, filepath.Join(directory, "account-0", source.Shards["account-0"].Segments[0].FileName())))
 	if err := source.VerifyShards(t.Context(), source.ListShards(), ignoreProgress); !errors.Is(err, durable.ErrDamaged) {
