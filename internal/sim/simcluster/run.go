@@ -1,6 +1,14 @@
 // Package simcluster runs a workload in virtual time: real nodes, gateways and SDK devices in one
 // testing/synctest bubble, on a simnet.Network and on disks in memory. The simulator's runner drives them, and
-// its checker judges the history. docs/virtual-time.md describes the model and its limits.
+// its checker judges the history. docs/virtual-time.md has the commands.
+//
+// # Limits of the model
+//
+//   - A node is charged processor time for each handshake, segment and byte, but not for validation or store reads.
+//     Devices compute in no time, and memory has no effect.
+//   - A pause stops a node's input and output, but not its timers. A killed sibling loses no write.
+//   - No packet is lost, except attempts to connect. Backups and restores need real processes.
+//   - Virtual time stops while a goroutine waits for a sync.Mutex, and the run then fails. Use iolock.Mutex across I/O.
 //
 // # Scenarios
 //

@@ -1,5 +1,5 @@
 // Package workload parses and validates workload files. The TOML tags of [Workload] define the format, and
-// docs/workloads.md has an example. An unknown key is an error, and so is a missing key that is not marked optional.
+// workloads/smoke.toml is an example. An unknown key is an error, and so is a missing key that is not marked optional.
 package workload
 
 import (
