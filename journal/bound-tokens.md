@@ -22,8 +22,9 @@ Reads need no signature, since a gateway can make them with its certificate.
 ## Wrong guesses
 
 - I had dismissed a key because the gateway serves the console's script. That argues against a console on gateways, which now have none.
-- I first covered only the help desk's clients. An administrator who links an own device sends a fresh token with the administrator's claim through a gateway too. Its nonce is a bare digest,
-  and the SDK of 0.3.0 cannot add a prefix. So a nonce of that form permits no action but the erasure that it binds. An API client whose library makes such nonces must choose another.
+- I first covered only the help desk's clients. An administrator who links an own device sends a fresh token with the administrator's claim through a gateway too.
+- I then refused only nonces of a device's form, so `korvel admin` of 0.3.0 and any plain API client still gave a gateway a bearer token. Refusing those at gateways would not help: they have seen the token by then,
+  and can take it to a data node. Now no node accepts an action with an unmarked nonce. The console never meets a gateway, so it marks its nonce as direct instead of signing.
 - I assumed that a device key identifies the account. But the command reads that key from the gateway, which could list another user's device under the typed name. A test then revoked and erased that device.
   The signature and the erasure's nonce now cover the typed user and device, also for each row of a job. That costs a lookup in the account's own shard, or for a name in all.
 - That check only asked whether the name matches the device, so a gateway could still choose among namesakes, and for an undo or a review among all revoked devices. The shard now repeats the command's
@@ -33,5 +34,4 @@ Reads need no signature, since a gateway can make them with its certificate.
 
 - A gateway supplies the lists from which an administrator chooses, such as a review's entries. For a review it can also pass off an earlier revoked device as a later one of the same name:
   a decision may itself revoke a namesake, so later ones cannot count as ambiguous.
-- A token that is not bound, as from `korvel admin` of 0.3.0, is still a bearer token. Refusing it at gateways would not help: they have seen it by then, and can take it to a data node.
 - A gateway can repeat a signed request for as long as the sign-in counts. Only an approval is not idempotent: the repetition replaces a later approval for that user.

@@ -86,7 +86,7 @@ func (e *env) ok2(_ any, err error) { e.t.Helper(); e.ok(err) }
 // admin repeats call on the nodes in turn until it succeeds.
 func (e *env) admin(ctx context.Context, call func(context.Context, korvelgrpc.AdminClient) error) (err error) {
 	for i := 0; ctx.Err() == nil; i++ {
-		token, _ := e.Cluster.SignIn(signin.DevelopmentAdministrator)(ctx, "unused")
+		token, _ := e.Cluster.SignIn(signin.DevelopmentAdministrator)(ctx, kv.DirectNoncePrefix)
 		attempt, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token), 3*time.Second)
 		err = call(attempt, e.admins[i%len(e.admins)])
 		if cancel(); err == nil {

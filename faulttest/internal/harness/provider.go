@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // The settings with which nodes trust a Provider.
@@ -89,7 +91,8 @@ func (p *Provider) serveRequest(writer http.ResponseWriter, request *http.Reques
 	_ = json.NewEncoder(writer).Encode(body)
 }
 
-// SignClaims adds the standard claims to those of overrides. The subject "admin" is an administrator.
+// SignClaims adds the standard claims to those of overrides. The subject "admin" is an administrator. The default
+// nonce permits the help desk's actions.
 func (p *Provider) SignClaims(overrides ...claims) string {
 	now := time.Now().Add(time.Duration(p.ClockOffset.Load())).Unix()
 	all := claims{"iss": p.URL, "aud": ClientID, "email_verified": true, "iat": now, "auth_time": now, "exp": now + 3600}
@@ -97,6 +100,9 @@ func (p *Provider) SignClaims(overrides ...claims) string {
 		if maps.Copy(all, override); override["sub"] == "admin" {
 			all["groups"] = []string{AdministratorGroup}
 		}
+	}
+	if all["nonce"] == nil || all["nonce"] == "" {
+		all["nonce"] = korvelv1.DirectNoncePrefix
 	}
 	payload, _ := json.Marshal(all)
 	key := p.key.Load()

@@ -110,20 +110,14 @@ func readSignedRequest(nonce string, proof *servicepb.AdministratorProof) (proto
 	return wrapped.UnmarshalNew()
 }
 
-// isDeviceNonce reports whether nonce has the form of korvelv1.ComputeSignInNonce. A gateway sees such a token when an
-// administrator links or revokes an own device, or requests an erasure.
-func isDeviceNonce(nonce string) bool {
-	digest, err := base64.RawURLEncoding.DecodeString(nonce)
-	return err == nil && len(digest) == sha256.Size
-}
-
 // checkTokenBinding takes a request that needs a recent sign-in, and returns a gRPC status error.
 func checkTokenBinding(identity *signin.Identity, proof *servicepb.AdministratorProof, request sizedRequest) error {
 	if body, _ := request.(*korvelv1.Request); body.GetRequestErasure() != nil {
 		return checkErasureNonce(identity, request)
-	} else if isDeviceNonce(identity.Nonce) {
-		return status.Errorf(codes.Unauthenticated,
-			"%s: claim nonce has 43 base64url digits, which bind the token to an action on a device", staleSignInPrefix)
+	} else if !strings.HasPrefix(identity.Nonce, boundNoncePrefix) && !strings.HasPrefix(identity.Nonce, korvelv1.DirectNoncePrefix) {
+		// A gateway may have seen it: in a read, or when the administrator has linked or revoked an own device.
+		return status.Errorf(codes.Unauthenticated, "%s: claim nonce must start with %q and a key, or with %q if only data nodes get the token",
+			staleSignInPrefix, boundNoncePrefix, korvelv1.DirectNoncePrefix)
 	}
 	signed, err := readSignedRequest(identity.Nonce, proof)
 	if err == nil && signed != nil && !coversRequest(signed, request) {

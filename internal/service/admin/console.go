@@ -99,7 +99,7 @@ func (c console) beginSignIn(_ context.Context, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, wrapDecodingError(err)
 	}
-	authorization := signin.NewAuthorization(request.URL, rand.Text())
+	authorization := signin.NewAuthorization(request.URL, korvelv1.DirectNoncePrefix+rand.Text())
 	if erasure := request.Erasure; erasure != nil {
 		authorization.Nonce = (&korvelv1.RequestErasureRequest{
 			User: erasure.User, DeviceKey: erasure.DeviceKey, SignIn: &korvelv1.SignIn{RevocationCount: erasure.RevocationCount, Salt: erasure.Salt},

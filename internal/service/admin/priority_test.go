@@ -48,7 +48,7 @@ func TestAdministratorsRevocationWaitsForNoFullLink(t *testing.T) {
 		AdministratorClaim: "role", AdministratorValue: "help-desk",
 	})
 	requireSuccess(err)
-	token, err := issuer.IssueTokenWithClaims("ada", "", map[string]any{"role": []string{"help-desk"}})
+	token, err := issuer.IssueTokenWithClaims("ada", korvelv1.DirectNoncePrefix, map[string]any{"role": []string{"help-desk"}})
 	requireSuccess(err)
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("authorization", "Bearer "+token))
 	server := NewServer(Config{Router: classRouter{t: t}, Authenticator: Authenticator{SignIn: providers}})

@@ -53,7 +53,7 @@ func newTestContext(t *testing.T) context.Context {
 }
 
 func newSignedInContext(t *testing.T, user string) context.Context {
-	token, err := shared.Cluster.SignIn(user)(t.Context(), "nonce")
+	token, err := shared.Cluster.SignIn(user)(t.Context(), korvelv1.DirectNoncePrefix)
 	requireNoError(t, err)
 	return admin.AttachToken(newTestContext(t), token)
 }

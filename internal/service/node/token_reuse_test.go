@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 
 	"google.golang.org/grpc"
@@ -45,6 +46,7 @@ func testGatewayReusesNoToken(g compromisedGateway) {
 	calls := map[string]context.Context{
 		"a link of the administrator's own device": admin.AttachToken(g.ctx,
 			mustSucceed(signIn(g.ctx, korvelv1.ComputeSignInNonce(korvelv1.SignIn_LINK, lostKey, 0, nil)))),
+		"a client that binds no token": admin.AttachToken(g.ctx, mustSucceed(signIn(g.ctx, rand.Text()))),
 	}
 	code := korvelv1.FormatRecoveryCode("yaw", korvelv1.ComputeKeyFingerprint("yaw", victimKey))
 	forwardCall(g, calls, token, gateway.GetAccount, &korvelv1.GetAccountRequest{User: "abena"})

@@ -24,6 +24,7 @@ import (
 	"korvel.example/korvel/internal/operator/profile"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/service/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const maxNodeCount = 1000
@@ -290,7 +291,7 @@ func (c *Cluster) BuildNamedSignIn(subject, name string) func(ctx context.Contex
 
 // IssueAgedToken returns an unexpired ID token of user, who has signed in age ago.
 func (c *Cluster) IssueAgedToken(user string, age time.Duration) (string, error) {
-	return c.issuer.IssueTokenWithClaims(user, "nonce", map[string]any{"auth_time": time.Now().Add(-age).Unix()})
+	return c.issuer.IssueTokenWithClaims(user, korvelv1.DirectNoncePrefix, map[string]any{"auth_time": time.Now().Add(-age).Unix()})
 }
 
 // StopIssuer makes the sign-in provider unreachable.

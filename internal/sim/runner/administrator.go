@@ -52,7 +52,7 @@ func attemptAsAdministrator[T any](ctx context.Context, a *administrator, call a
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.timeout, administratorCallTimeout))
 	defer cancel()
 	if w := a.worker; a.connection == nil {
-		if a.token, err = w.buildSignIn("", signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
+		if a.token, err = w.buildSignIn("", signin.DevelopmentAdministrator)(ctx, korvelv1.DirectNoncePrefix+rand.Text()); err != nil {
 			return nil, err
 		}
 		address := cmp.Or(a.address, w.profile.Addresses[a.nodeIndex%len(w.profile.Addresses)])

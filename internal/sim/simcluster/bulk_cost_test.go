@@ -77,7 +77,7 @@ func startBulkAccount(t *testing.T, directory string) *bulkAccount {
 }
 
 func (a *bulkAccount) dialAdmin() (context.Context, korvelgrpc.AdminClient) {
-	token, err := a.Cluster.SignIn(signin.DevelopmentAdministrator)(a.Context(), "unused")
+	token, err := a.Cluster.SignIn(signin.DevelopmentAdministrator)(a.Context(), korvelv1.DirectNoncePrefix)
 	requireSuccess(a.T, err)
 	host := a.simulation.StartPhone(0, 0)
 	channel, err := grpc.NewClient("passthrough:///"+a.Cluster.ClientAddresses()[0],

@@ -202,7 +202,7 @@ func (a *archive) dialAdmin(token string, err error) (context.Context, korvelgrp
 
 // fetchRevocation reads a status as an administrator, so that no device of the user is online.
 func (a *archive) fetchRevocation(storeName string) *korvelv1.RevocationStatus {
-	ctx, helpDesk := a.dialAdmin(a.cluster.SignIn(signin.DevelopmentAdministrator)(a.ctx, "unused"))
+	ctx, helpDesk := a.dialAdmin(a.cluster.SignIn(signin.DevelopmentAdministrator)(a.ctx, korvelv1.DirectNoncePrefix))
 	user, _, _ := strings.Cut(storeName, "-")
 	key := a.getDeviceID(storeName)
 	request := &korvelv1.GetDeviceRevocationRequest{User: user, DeviceKey: key[:]}

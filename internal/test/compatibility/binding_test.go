@@ -23,7 +23,7 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 	a.requireNoError(errors.Join(config.Save(member.ConfigPath), member.Stop(), member.Restart(), member.WaitReady(a.ctx)))
 
 	adminContext, helpDesk := a.dialAdmin(
-		issuer.IssueTokenWithClaims(signin.DevelopmentAdministrator, "unused", map[string]any{"preferred_username": "help"}))
+		issuer.IssueTokenWithClaims(signin.DevelopmentAdministrator, korvelv1.DirectNoncePrefix, map[string]any{"preferred_username": "help"}))
 	var owner *device.Device
 	for _, step := range []struct {
 		storeName, subject, expectedID string

@@ -36,7 +36,7 @@ var userCounts = flag.String("user-counts", "100,10000", "sizes of BenchmarkMany
 func dialAdmin(
 	ctx context.Context, tb testing.TB, local *localcluster.Cluster, options ...grpc.DialOption,
 ) (context.Context, korvelgrpc.AdminClient) {
-	token := mustGet(local.SignIn(signin.DevelopmentAdministrator)(ctx, "unused"))
+	token := mustGet(local.SignIn(signin.DevelopmentAdministrator)(ctx, korvelv1.DirectNoncePrefix))
 	options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(local.ClientTLSConfig())))
 	channel := mustGet(grpc.NewClient(local.ClientAddresses()[0], options...))
 	tb.Cleanup(func() { channel.Close() })

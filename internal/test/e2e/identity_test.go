@@ -83,7 +83,7 @@ func (s *scenario) requireResolution(claimer *fixture.Device, name, expectedID s
 }
 
 func (s *scenario) signInAsAdministrator(provider *mailProvider) context.Context {
-	token, err := provider.buildSignIn(signin.DevelopmentAdministrator, "help@"+provider.organization)(s.ctx, "unused")
+	token, err := provider.buildSignIn(signin.DevelopmentAdministrator, "help@"+provider.organization)(s.ctx, korvelv1.DirectNoncePrefix)
 	s.requireNoError(err)
 	return admin.AttachToken(s.ctx, token)
 }

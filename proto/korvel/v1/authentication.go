@@ -22,6 +22,10 @@ func BuildErasureConfirmation(user string) []byte {
 	return appendFields([]byte("korvel erasure confirmation v1"), []byte(user))
 }
 
+// DirectNoncePrefix starts the nonce of an administrator's token that its client sends only to data nodes. Such a token
+// needs no signatures, because no gateway sees it.
+const DirectNoncePrefix = "korvel-direct-"
+
 // ComputeAdministratorNonce returns the nonce of the token with which an administrator may send r.
 func (r *RequestErasureRequest) ComputeAdministratorNonce() string {
 	target := appendFields(nil, r.DeviceKey, []byte(r.User), []byte(r.Selector))

@@ -25,7 +25,7 @@ import (
 func TestAdminRequests(t *testing.T) {
 	l := startLimitTest(t)
 	client := korvelgrpc.NewAdminClient(l.dialGRPC())
-	ctx := admin.AttachToken(l.ctx, requireValue(l.Cluster.SignIn(signin.DevelopmentAdministrator)(l.ctx, "nonce")))
+	ctx := admin.AttachToken(l.ctx, requireValue(l.Cluster.SignIn(signin.DevelopmentAdministrator)(l.ctx, korvelv1.DirectNoncePrefix)))
 	getError := func(_ any, err error) error { return err }
 	for limit, err := range map[string]error{
 		"1024":  getError(client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: heavyUser, DeviceKey: make([]byte, 1<<10)})),

@@ -153,7 +153,8 @@ const (
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
 // RevokeDevice, StartRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
-// token with a recent auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with
+// token with a recent auth_time, and with a nonce that starts with "korvel-key-" or "korvel-direct-" (docs/api.md).
+// Otherwise they fail with UNAUTHENTICATED and a message that starts with
 // "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminClient interface {
@@ -403,7 +404,8 @@ func (c *adminClient) GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsR
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
 // RevokeDevice, StartRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
-// token with a recent auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with
+// token with a recent auth_time, and with a nonce that starts with "korvel-key-" or "korvel-direct-" (docs/api.md).
+// Otherwise they fail with UNAUTHENTICATED and a message that starts with
 // "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminServer interface {
