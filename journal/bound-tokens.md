@@ -29,9 +29,12 @@ Reads need no signature, since a gateway can make them with its certificate.
   The signature and the erasure's nonce now cover the typed user and device, also for each row of a job. That costs a lookup in the account's own shard, or for a name in all.
 - That check only asked whether the name matches the device, so a gateway could still choose among namesakes, and for an undo or a review among all revoked devices. The shard now repeats the command's
   whole selection, with a file's age. A retry needs one exception, because its first attempt can make the name ambiguous: a revoked device passes if no active one matches.
+- I called every request idempotent, but a repeated approval replaced a later one, such as the correction of a thief's code. Remembering the replaced codes would not stop a gateway that withholds the first request
+  and fakes its reply, and a counter would come from the gateway. So the client signs its time, and an approval never replaces a later one of another code.
 
 ## What remains
 
 - A gateway supplies the lists from which an administrator chooses, such as a review's entries. For a review it can also pass off an earlier revoked device as a later one of the same name:
   a decision may itself revoke a namesake, so later ones cannot count as ambiguous.
-- A gateway can repeat a signed request for as long as the sign-in counts. Only an approval is not idempotent: the repetition replaces a later approval for that user.
+- A gateway can delay or repeat a signed request for as long as the sign-in counts, which has no second effect. Between two computers, the order of approvals is only as good as their clocks.
+- A sibling's approval has no such order: its token does not name the approving device, and each device has an approval of its own.

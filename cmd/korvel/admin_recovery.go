@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,9 @@ func (s *adminSession) newApproveRecoveryCommand() *cobra.Command {
 			if list.path != "" {
 				return s.approveList(ctx, list)
 			}
-			request := &korvelv1.ApproveAccountRecoveryRequest{User: arguments[0], RecoveryCode: arguments[1]}
+			request := &korvelv1.ApproveAccountRecoveryRequest{
+				User: arguments[0], RecoveryCode: arguments[1], RequestedUnixMs: time.Now().UnixMilli(),
+			}
 			summary, err := s.client.ApproveRecovery(ctx, request)
 			if err != nil {
 				return err

@@ -30,7 +30,7 @@ func AdmitRecoveryApproval(request *korvelv1.ApproveRecoveryRequest) (*accountpb
 	}
 	return &accountpb.ApproveRecovery{
 		SignInRevocationCount: request.SignIn.GetRevocationCount(), KeyFingerprint: request.KeyFingerprint,
-		AcceptsUnknownOrganization: true, RecordsOrganization: true,
+		AcceptsUnknownOrganization: true, RecordsOrganization: true, RequestedUnixMs: request.RequestedUnixMs,
 	}, nil
 }
 
@@ -106,16 +106,30 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 	if err != nil {
 		return err
 	}
-	isRepeated := false
+	isOwn := func(approval *accountpb.RecoveryApproval) bool {
+		return bytes.Equal(approval.ApproverKey, e.caller.DeviceKey) && approval.Organization == organization
+	}
+	isRepeated, requestedUnixMs := false, command.RequestedUnixMs
+	for _, approval := range e.RecoveryApprovals {
+		if !isOwn(approval) || !isApprovalValid(e.Account, approval, e.unixMs) {
+			continue
+		}
+		isRepeated = bytes.Equal(approval.KeyFingerprint, command.KeyFingerprint)
+		previousUnixMs := cmp.Or(approval.RequestedUnixMs, approval.ExpiryUnixMs-recoveryApprovalLifetime.Milliseconds())
+		if requestedUnixMs == 0 || requestedUnixMs >= previousUnixMs || e.isReplay {
+			continue
+		} else if !isRepeated {
+			return newInvalidError("another code of user %q was approved %d ms after this request: check this computer's clock, and approve again",
+				e.user, previousUnixMs-requestedUnixMs)
+		}
+		requestedUnixMs = previousUnixMs
+	}
 	e.RecoveryApprovals = slices.DeleteFunc(e.RecoveryApprovals, func(approval *accountpb.RecoveryApproval) bool {
-		isValid := isApprovalValid(e.Account, approval, e.unixMs)
-		isOwn := bytes.Equal(approval.ApproverKey, e.caller.DeviceKey) && approval.Organization == organization
-		isRepeated = isRepeated || isValid && isOwn && bytes.Equal(approval.KeyFingerprint, command.KeyFingerprint)
-		return isOwn || !isValid
+		return isOwn(approval) || !isApprovalValid(e.Account, approval, e.unixMs)
 	})
 	e.RecoveryApprovals = append(e.RecoveryApprovals, &accountpb.RecoveryApproval{
 		KeyFingerprint: command.KeyFingerprint, ApproverKey: e.caller.DeviceKey, Organization: organization,
-		ExpiryUnixMs: e.unixMs + recoveryApprovalLifetime.Milliseconds(),
+		ExpiryUnixMs: e.unixMs + recoveryApprovalLifetime.Milliseconds(), RequestedUnixMs: requestedUnixMs,
 	})
 	e.isModified = true
 	if !isRepeated {

@@ -139,7 +139,9 @@ func (s *Server) ApproveRecovery(
 	if err != nil {
 		return nil, cmp.Or(readErr, convertServiceError(err))
 	}
-	body := &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{KeyFingerprint: fingerprint}}
+	body := &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{
+		KeyFingerprint: fingerprint, RequestedUnixMs: request.RequestedUnixMs,
+	}}
 	_, err = s.callAccount(preferUserIDs(ctx), summary.User, &korvelv1.Request{Body: body})
 	return summary, err
 }

@@ -122,6 +122,8 @@ func checkTokenBinding(identity *signin.Identity, proof *servicepb.Administrator
 	signed, err := readSignedRequest(identity.Nonce, proof)
 	if err == nil && signed != nil && !coversRequest(signed, request) {
 		err = fmt.Errorf("the signed %s is another request", proto.MessageName(signed))
+	} else if approval, isApproval := signed.(*korvelv1.ApproveAccountRecoveryRequest); isApproval && approval.RequestedUnixMs == 0 {
+		err = errors.New("the signed approval has no requested_unix_ms")
 	}
 	if err != nil {
 		return status.Errorf(codes.Unauthenticated, "metadata %s: %v", signedRequestMetadataKey, err)
@@ -170,7 +172,8 @@ func coversRequest(signed proto.Message, request sizedRequest) bool {
 		return proto.Equal(signed, body.GetUndoMembershipChanges())
 	case *korvelv1.ApproveAccountRecoveryRequest:
 		if fingerprint := body.GetApproveRecovery().GetKeyFingerprint(); len(fingerprint) == korvelv1.KeyFingerprintBytes {
-			return strings.HasPrefix(korvelv1.NormaliseCode(signed.RecoveryCode), korvelv1.FormatLinkCode(fingerprint))
+			return signed.RequestedUnixMs == body.GetApproveRecovery().RequestedUnixMs &&
+				strings.HasPrefix(korvelv1.NormaliseCode(signed.RecoveryCode), korvelv1.FormatLinkCode(fingerprint))
 		}
 		approval, _ := request.(*korvelv1.ApproveAccountRecoveryRequest)
 		return proto.Equal(signed, approval)

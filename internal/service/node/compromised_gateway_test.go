@@ -59,7 +59,7 @@ func TestCompromisedGateway(t *testing.T) {
 			"is no administrator": testGatewayIsNoAdministrator, "gets no credential of an unsigned request": testGatewayGetsNoCredential,
 			"revokes no device in its name": testGatewayRevokesNoDevice, "reuses no token": testGatewayReusesNoToken,
 			"serves no console": testGatewayServesNoConsole, "exchanges no target": testGatewayExchangesNoTarget,
-			"exchanges no device of the user": testGatewayExchangesNoDeviceOfTheUser,
+			"exchanges no device of the user": testGatewayExchangesNoDeviceOfTheUser, "repeats no approval": testGatewayRepeatsNoApproval,
 		} {
 			t.Run(name, func(t *testing.T) { test(compromisedGateway{t, f, ctx, client.Router()}) })
 		}

@@ -71,8 +71,10 @@ func testGatewayExchangesNoTarget(g compromisedGateway) {
 
 	// Kwame gives the help desk a code for Efua's account, and the gateway skips the check digits.
 	fingerprint := korvelv1.ComputeKeyFingerprint("efua", []byte("a key of Kwame"))
-	approval := &korvelv1.ApproveAccountRecoveryRequest{User: "kwame", RecoveryCode: korvelv1.FormatRecoveryCode("efua", fingerprint)}
+	approval := &korvelv1.ApproveAccountRecoveryRequest{
+		User: "kwame", RecoveryCode: korvelv1.FormatRecoveryCode("efua", fingerprint), RequestedUnixMs: 1,
+	}
 	expectShardCode(mustSucceed(admin.AttachSignedRequest(g.ctx, token, approval)), "an approval for Kwame", &korvelv1.Request{
-		Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{KeyFingerprint: fingerprint}},
+		Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{KeyFingerprint: fingerprint, RequestedUnixMs: 1}},
 	}, korvelv1.Error_PERMISSION_DENIED)
 }

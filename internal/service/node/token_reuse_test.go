@@ -57,11 +57,12 @@ func testGatewayReusesNoToken(g compromisedGateway) {
 	forwardCall(g, calls, token, gateway.UndoMembershipChanges,
 		&korvelv1.UndoMembershipChangesRequest{User: "yaw", DeviceKey: lostKey, GroupIds: [][]byte{make([]byte, korvelv1.GroupIDBytes)}})
 	forwardCall(g, calls, token, gateway.DecideReview, &korvelv1.DecideReviewRequest{User: "yaw", DeviceKey: lostKey, ClosingRevocationCount: 1})
-	forwardCall(g, calls, token, gateway.ApproveRecovery, &korvelv1.ApproveAccountRecoveryRequest{User: "yaw", RecoveryCode: code})
+	forwardCall(g, calls, token, gateway.ApproveRecovery,
+		&korvelv1.ApproveAccountRecoveryRequest{User: "yaw", RecoveryCode: code, RequestedUnixMs: 1})
 	forwardCall(g, calls, token, gateway.DeactivateAccount, &korvelv1.DeactivateAccountRequest{User: "Yaw"})
 
 	revocation := &korvelv1.RevokeDeviceRequest{User: "abena", DeviceKey: victimKey}
-	approval := &korvelv1.ApproveRecoveryRequest{KeyFingerprint: korvelv1.ComputeKeyFingerprint("abena", lostKey)}
+	approval := &korvelv1.ApproveRecoveryRequest{KeyFingerprint: korvelv1.ComputeKeyFingerprint("abena", lostKey), RequestedUnixMs: 1}
 	for name, ctx := range calls {
 		for action, request := range map[string]*korvelv1.Request{
 			"a revocation":   {Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: victimKey}}},

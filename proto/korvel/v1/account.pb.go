@@ -2301,8 +2301,10 @@ type ApproveRecoveryRequest struct {
 	SignIn *SignIn                `protobuf:"bytes,1,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	// ComputeKeyFingerprint of that device, which ParseRecoveryCode returns.
 	KeyFingerprint []byte `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for an administrator. As in ApproveAccountRecoveryRequest.
+	RequestedUnixMs int64 `protobuf:"varint,3,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ApproveRecoveryRequest) Reset() {
@@ -2347,6 +2349,13 @@ func (x *ApproveRecoveryRequest) GetKeyFingerprint() []byte {
 		return x.KeyFingerprint
 	}
 	return nil
+}
+
+func (x *ApproveRecoveryRequest) GetRequestedUnixMs() int64 {
+	if x != nil {
+		return x.RequestedUnixMs
+	}
+	return 0
 }
 
 // InnerCommitRequest submits a commit of the inner group that starts a derivation epoch.
@@ -3542,10 +3551,11 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x04tree\x18\x02 \x01(\fR\x04tree\x120\n" +
 	"\x06record\x18\x03 \x01(\v2\x18.korvel.v1.AccountRecordR\x06record\x12\x1b\n" +
 	"\tlink_data\x18\x04 \x01(\fR\blinkData\x120\n" +
-	"\x14is_recovery_approved\x18P \x01(\bR\x12isRecoveryApproved\"m\n" +
+	"\x14is_recovery_approved\x18P \x01(\bR\x12isRecoveryApproved\"\x99\x01\n" +
 	"\x16ApproveRecoveryRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12'\n" +
-	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\xfe\x01\n" +
+	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12*\n" +
+	"\x11requested_unix_ms\x18\x03 \x01(\x03R\x0frequestedUnixMs\"\xfe\x01\n" +
 	"\x12InnerCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +

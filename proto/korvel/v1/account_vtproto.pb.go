@@ -662,6 +662,7 @@ func (m *ApproveRecoveryRequest) CloneVT() *ApproveRecoveryRequest {
 	}
 	r := new(ApproveRecoveryRequest)
 	r.SignIn = m.SignIn.CloneVT()
+	r.RequestedUnixMs = m.RequestedUnixMs
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2688,6 +2689,11 @@ func (m *ApproveRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.KeyFingerprint) > 0 {
 		i -= len(m.KeyFingerprint)
 		copy(dAtA[i:], m.KeyFingerprint)
@@ -4226,6 +4232,9 @@ func (m *ApproveRecoveryRequest) SizeVT() (n int) {
 	l = len(m.KeyFingerprint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8996,6 +9005,25 @@ func (m *ApproveRecoveryRequest) UnmarshalVT(dAtA []byte) error {
 				m.KeyFingerprint = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedUnixMs", wireType)
+			}
+			m.RequestedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

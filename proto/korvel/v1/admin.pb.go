@@ -477,9 +477,12 @@ type ApproveAccountRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// The code that the new device shows.
-	RecoveryCode  string `protobuf:"bytes,2,opt,name=recovery_code,json=recoveryCode,proto3" json:"recovery_code,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryCode string `protobuf:"bytes,2,opt,name=recovery_code,json=recoveryCode,proto3" json:"recovery_code,omitempty"`
+	// The client's time, which a signed request must have. The request is refused if another code has been approved since,
+	// so no gateway can repeat or delay it to replace that approval.
+	RequestedUnixMs int64 `protobuf:"varint,3,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ApproveAccountRecoveryRequest) Reset() {
@@ -524,6 +527,13 @@ func (x *ApproveAccountRecoveryRequest) GetRecoveryCode() string {
 		return x.RecoveryCode
 	}
 	return ""
+}
+
+func (x *ApproveAccountRecoveryRequest) GetRequestedUnixMs() int64 {
+	if x != nil {
+		return x.RequestedUnixMs
+	}
+	return 0
 }
 
 type RevokeDeviceRequest struct {
@@ -1400,10 +1410,11 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\forganization\x18\x06 \x01(\tR\forganization\x12\x12\n" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12,\n" +
 	"\x12is_name_reassigned\x18\x15 \x01(\bR\x10isNameReassigned\x128\n" +
-	"\x19recovery_hold_end_unix_ms\x18P \x01(\x03R\x15recoveryHoldEndUnixMs\"X\n" +
+	"\x19recovery_hold_end_unix_ms\x18P \x01(\x03R\x15recoveryHoldEndUnixMs\"\x84\x01\n" +
 	"\x1dApproveAccountRecoveryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
-	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"d\n" +
+	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\x12*\n" +
+	"\x11requested_unix_ms\x18\x03 \x01(\x03R\x0frequestedUnixMs\"d\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

@@ -159,6 +159,7 @@ func (m *ApproveAccountRecoveryRequest) CloneVT() *ApproveAccountRecoveryRequest
 	r := new(ApproveAccountRecoveryRequest)
 	r.User = m.User
 	r.RecoveryCode = m.RecoveryCode
+	r.RequestedUnixMs = m.RequestedUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -844,6 +845,11 @@ func (m *ApproveAccountRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedUnixMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.RecoveryCode) > 0 {
 		i -= len(m.RecoveryCode)
@@ -1795,6 +1801,9 @@ func (m *ApproveAccountRecoveryRequest) SizeVT() (n int) {
 	l = len(m.RecoveryCode)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3045,6 +3054,25 @@ func (m *ApproveAccountRecoveryRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveryCode = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedUnixMs", wireType)
+			}
+			m.RequestedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -555,9 +555,11 @@ type RecoveryApproval struct {
 	ApproverKey  []byte `protobuf:"bytes,2,opt,name=approver_key,json=approverKey,proto3" json:"approver_key,omitempty"`
 	ExpiryUnixMs int64  `protobuf:"varint,3,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
 	// That of the help desk, if the account has none. The approval then covers only a sign-in of this organization.
-	Organization  string `protobuf:"bytes,4,opt,name=organization,proto3" json:"organization,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Organization string `protobuf:"bytes,4,opt,name=organization,proto3" json:"organization,omitempty"`
+	// The latest ApproveRecovery.requested_unix_ms of this fingerprint.
+	RequestedUnixMs int64 `protobuf:"varint,5,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryApproval) Reset() {
@@ -616,6 +618,13 @@ func (x *RecoveryApproval) GetOrganization() string {
 		return x.Organization
 	}
 	return ""
+}
+
+func (x *RecoveryApproval) GetRequestedUnixMs() int64 {
+	if x != nil {
+		return x.RequestedUnixMs
+	}
+	return 0
 }
 
 // SealProgress states that all group shards but those listed enforce revocation_count (P8).
@@ -2553,9 +2562,11 @@ type ApproveRecovery struct {
 	// The caller is an operator, who may approve only for such an account.
 	IsByOperator bool `protobuf:"varint,5,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
 	// The approval is one row of a list, so it may neither cost the user a device nor replace another.
-	IsListed      bool `protobuf:"varint,6,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsListed bool `protobuf:"varint,6,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
+	// As in korvel.v1.ApproveAccountRecoveryRequest. Earlier releases did not set it.
+	RequestedUnixMs int64 `protobuf:"varint,7,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ApproveRecovery) Reset() {
@@ -2628,6 +2639,13 @@ func (x *ApproveRecovery) GetIsListed() bool {
 		return x.IsListed
 	}
 	return false
+}
+
+func (x *ApproveRecovery) GetRequestedUnixMs() int64 {
+	if x != nil {
+		return x.RequestedUnixMs
+	}
+	return 0
 }
 
 // DecideReview is as korvel.v1.DecideReviewRequest. The leader has checked that the review lists revoked_keys.
@@ -3705,12 +3723,13 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\x12links_full_unix_ns\x18R \x01(\x03R\x0flinksFullUnixNs\x12+\n" +
 	"\x11replacement_count\x18Z \x01(\x04R\x10replacementCount\x12#\n" +
 	"\rvoiding_count\x18[ \x01(\x04R\fvoidingCount\x125\n" +
-	"\x16first_unnotified_count\x18\x96\x01 \x01(\x04R\x14firstUnnotifiedCount\"\xa8\x01\n" +
+	"\x16first_unnotified_count\x18\x96\x01 \x01(\x04R\x14firstUnnotifiedCount\"\xd4\x01\n" +
 	"\x10RecoveryApproval\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12!\n" +
 	"\fapprover_key\x18\x02 \x01(\fR\vapproverKey\x12$\n" +
 	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\x12\"\n" +
-	"\forganization\x18\x04 \x01(\tR\forganization\"\xc0\x01\n" +
+	"\forganization\x18\x04 \x01(\tR\forganization\x12*\n" +
+	"\x11requested_unix_ms\x18\x05 \x01(\x03R\x0frequestedUnixMs\"\xc0\x01\n" +
 	"\fSealProgress\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12K\n" +
 	"\x0funsealed_shards\x18\x02 \x03(\v2\".korvel.account.SealProgress.ShardR\x0eunsealedShards\x1a8\n" +
@@ -3881,14 +3900,15 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12B\n" +
-	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xab\x02\n" +
+	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xd7\x02\n" +
 	"\x0fApproveRecovery\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12@\n" +
 	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\x121\n" +
 	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\x12$\n" +
 	"\x0eis_by_operator\x18\x05 \x01(\bR\fisByOperator\x12\x1b\n" +
-	"\tis_listed\x18\x06 \x01(\bR\bisListed\"\x8a\x01\n" +
+	"\tis_listed\x18\x06 \x01(\bR\bisListed\x12*\n" +
+	"\x11requested_unix_ms\x18\a \x01(\x03R\x0frequestedUnixMs\"\x8a\x01\n" +
 	"\fDecideReview\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +

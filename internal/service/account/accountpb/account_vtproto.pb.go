@@ -200,6 +200,7 @@ func (m *RecoveryApproval) CloneVT() *RecoveryApproval {
 	r := new(RecoveryApproval)
 	r.ExpiryUnixMs = m.ExpiryUnixMs
 	r.Organization = m.Organization
+	r.RequestedUnixMs = m.RequestedUnixMs
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1246,6 +1247,7 @@ func (m *ApproveRecovery) CloneVT() *ApproveRecovery {
 	r.RecordsOrganization = m.RecordsOrganization
 	r.IsByOperator = m.IsByOperator
 	r.IsListed = m.IsListed
+	r.RequestedUnixMs = m.RequestedUnixMs
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2188,6 +2190,11 @@ func (m *RecoveryApproval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedUnixMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Organization) > 0 {
 		i -= len(m.Organization)
@@ -4560,6 +4567,11 @@ func (m *ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedUnixMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsListed {
 		i--
 		if m.IsListed {
@@ -5780,6 +5792,9 @@ func (m *RecoveryApproval) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequestedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6915,6 +6930,9 @@ func (m *ApproveRecovery) SizeVT() (n int) {
 	}
 	if m.IsListed {
 		n += 2
+	}
+	if m.RequestedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8746,6 +8764,25 @@ func (m *RecoveryApproval) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Organization = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedUnixMs", wireType)
+			}
+			m.RequestedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13978,6 +14015,25 @@ func (m *ApproveRecovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsListed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedUnixMs", wireType)
+			}
+			m.RequestedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,6 +91,7 @@ func (c deviceCall) approveRecovery(request *korvelv1.ApproveRecoveryRequest) (*
 	approval, err := account.AdmitRecoveryApproval(request)
 	command := &accountpb.Command{Body: &accountpb.Command_ApproveRecovery{ApproveRecovery: approval}}
 	if err == nil && c.caller.Administrator == "" {
+		approval.RequestedUnixMs = 0
 		command.SignIn, err = c.verifySignIn(request.SignIn, korvelv1.SignIn_APPROVE_RECOVERY, request.KeyFingerprint)
 		if err != nil {
 			return &korvelv1.Response{}, c.ignoreIfApplied(err, func(reader shard.Reader) bool {
