@@ -13,9 +13,18 @@ import (
 	"korvel.example/korvel/internal/service/node"
 )
 
-// RunAsOperator calls run with the connection that the membership and backup commands use.
+// RunAsOperator calls run with the connection that the membership and backup commands use. Unlike them, it tries to
+// connect until ctx ends, because Restart does not wait for a node's start.
 func (c *Cluster) RunAsOperator(ctx context.Context, run func(*cluster.Node) error) error {
-	return node.RunAsOperator(ctx, c.Nodes()[0].ConfigPath, run)
+	for isConnected := false; ; {
+		err := node.RunAsOperator(ctx, c.Nodes()[0].ConfigPath, func(client *cluster.Node) error {
+			isConnected = true
+			return run(client)
+		})
+		if isConnected || ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
 }
 
 // ResumeShards does what korvel recover does on a running cluster.
