@@ -82,6 +82,7 @@ func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 		c.snapshotVolumes("snapshot")
 		if hasRestore {
 			c.restoreCluster(backupDirectory)
+			c.waitForBackup() // recover refuses only if the restored cluster has written a backup.
 		} else {
 			c.startNodes(c.listNodes()...)
 		}

@@ -3,8 +3,11 @@
 package operator
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"korvel.example/korvel/faulttest/internal/harness"
 )
 
 // C5, C9. One command on an active device's store uses the profile of an unrelated cluster, which has its own keys.
@@ -18,7 +21,14 @@ func TestFaultProfileOfARestoredClusterLocksOutADevice(t *testing.T) {
 		l := commandLine{production, production.binary}
 		l.requireDevice("phone", "enrol", "kofi", "phone")
 		l.requireDevice("desktop", "enrol", "ama", "desktop")
-		l.requireDevice("desktop", "send", strings.TrimSpace(l.requireDevice("desktop", "create", "kofi")), "unread message")
+		group := strings.TrimSpace(l.requireDevice("desktop", "create", "kofi"))
+		l.requireDevice("desktop", "send", group, "unread message")
+		harness.RequireSuccess(t, "wait for the account's index", retryCall(callTimeout, func() error {
+			if output := l.requireDevice("phone", "groups"); !strings.Contains(output, group) {
+				return fmt.Errorf("groups printed %q, expected group %s", output, group)
+			}
+			return nil
+		}))
 		l.requireDevice("phone", "sync")
 		refusal, _ := l.runDevice("phone", "--profile", staging.buildPath("profile.json"), "list")
 		if output, err := l.runDevice("phone", "receive"); !strings.Contains(output, "unread message") {

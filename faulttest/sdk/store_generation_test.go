@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,17 +37,25 @@ func createStoreScenario(c *cluster, ama *deviceProcess, round int) *storeScenar
 	return s
 }
 
-func (s *storeScenario) requireCommand(program string, arguments ...string) {
-	if output, err := exec.Command(program, s.buildDeviceArguments(s.storeName, arguments...)...).CombinedOutput(); err != nil {
+func (s *storeScenario) requireCommand(program string, arguments ...string) string {
+	output, err := exec.Command(program, s.buildDeviceArguments(s.storeName, arguments...)...).CombinedOutput()
+	if err != nil {
 		s.t.Fatalf("setup: %v: %v: %s", arguments, err, output)
 	}
+	return string(output)
 }
 
 func (s *storeScenario) joinGroups(program string, count int) {
 	for range count {
 		s.groups = append(s.groups, s.ama.createGroup(s.phone.User))
 	}
-	s.requireCommand(program, "receive")
+	// The account's index, from which receive learns of a group, lags behind AddMembers.
+	pending := slices.Clone(s.groups[len(s.groups)-count:])
+	waitUntil(s.t, "the joins", callTimeout, func() bool {
+		output := s.requireCommand(program, "receive")
+		pending = slices.DeleteFunc(pending, func(group device.GroupID) bool { return strings.Contains(output, group.String()) })
+		return len(pending) == 0
+	})
 }
 
 func (s *storeScenario) fillDisk(freeBytes int64) {
