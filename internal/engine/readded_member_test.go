@@ -2,10 +2,12 @@ package engine_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -90,4 +92,35 @@ func TestRemovalAcceptsTheNumberOfAFirstHolder(t *testing.T) {
 	h.requireNotMember(owner.RemoveMembers(h.ctx, group, member.User()+"#2"))
 	h.requireSuccess(owner.RemoveMembers(h.ctx, group, member.User()+"#1"))
 	h.requireReaders(group, owner)
+}
+
+func TestCallThatAppliesAnEvictionWaitsForTheIndex(t *testing.T) {
+	tier.SkipIfShort(t)
+	h := newHarness(t)
+	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
+	// Only the call rejoins the group.
+	phone := h.linkDevice(laptop, p.configureDevice, func(config *engine.Config) { config.Hooks.DisableRefresh = true })
+	group := h.createGroup(colleague, phone)
+	h.waitUntil("the index lists the join", func() bool {
+		h.requireNoError(laptop.Sync(h.ctx))
+		return slices.Contains(laptop.ListGroups(), group)
+	})
+	h.requireNoError(phone.Sync(h.ctx))
+	h.evictUser(group, colleague, laptop, phone)
+
+	const laggingReadCount = 10
+	var readCount atomic.Int32 // Reads of the account after the device has applied the eviction.
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		isRead := slices.ContainsFunc(frame.Responses, func(response *korvelv1.Response) bool { return response.GetAccount() != nil })
+		if isRead && !slices.Contains(phone.ListGroups(), group) {
+			readCount.Add(1)
+		}
+		for _, update := range listAccountUpdates(frame) {
+			if readCount.Load() <= laggingReadCount {
+				update.Memberships, update.MembershipVersion = nil, update.AfterMembershipVersion
+			}
+		}
+	})
+	phone.Connect()
+	h.requireNoError(phone.SyncGroup(h.ctx, group))
 }

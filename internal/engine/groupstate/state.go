@@ -83,6 +83,11 @@ func (s State) isEvicted() bool {
 	return s.IsRemoved() && s.Membership.GetState() == korvelv1.Membership_EVICTED && s.IsMember() && !s.NeedsJoin()
 }
 
+// IsRemovalUnindexed reports that the log has ended the membership that the account's index still lists.
+func (s State) IsRemovalUnindexed() bool {
+	return s.IsRemoved() && s.Membership.GetState() == korvelv1.Membership_MEMBER && s.Membership.GetSequence() < s.Sequence
+}
+
 // GetLatestJoin returns the sequence of the user's latest known Welcome, creation or external commit.
 func (s State) GetLatestJoin() uint64 {
 	return max(s.Membership.GetJoinSequence(), s.ResyncSequence, s.reportedJoin)

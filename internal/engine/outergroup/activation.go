@@ -2,11 +2,19 @@ package outergroup
 
 import (
 	"context"
+	"time"
 
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/replica"
+	"korvel.example/korvel/internal/platform/backoff"
+)
+
+// These bound the wait for the account's index to list a removal, and cover an election.
+const (
+	maxIndexReadCount = 40
+	indexPollInterval = 50 * time.Millisecond
 )
 
 // EnsureCurrent makes the group active and applies the known log. If necessary it joins, waits for a
@@ -33,7 +41,7 @@ func (g *Group) activateState(ctx context.Context, mayAwaitRepair bool) (err err
 		case groupstate.StepAwaitRepair:
 			err = g.awaitRepair(ctx)
 		case groupstate.StepSyncAccount:
-			err = g.pool.account.Sync(ctx)
+			err = g.syncIndex(ctx)
 		case groupstate.StepResync:
 			if window == nil {
 				window = g.openSendWindow()
@@ -47,6 +55,19 @@ func (g *Group) activateState(ctx context.Context, mayAwaitRepair bool) (err err
 		}
 	}
 	return err
+}
+
+// syncIndex reads the account's index, which alone tells an eviction from another removal, but lags behind the log.
+func (g *Group) syncIndex(ctx context.Context) error {
+	for readCount := 1; ; readCount++ {
+		err := g.pool.account.Sync(ctx)
+		if err != nil || !g.GetView().IsRemovalUnindexed() || readCount == maxIndexReadCount {
+			return err
+		}
+		if err := backoff.Sleep(ctx, indexPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // syncLog is EnsureCurrent for the service's head.
