@@ -3,6 +3,7 @@
 package history
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -100,6 +101,17 @@ func TestFaultLeafUpdateAfterARestoreEvictsARecoveredUser(t *testing.T) {
 // P7. Kofi and ama have recovered since the backup, and the service has proposed to evict both. Bob's first call adds ama,
 // so he ends the epoch with a commit that covers both proposals and precedes the rebuild. Carol joins after it.
 func TestFaultEpochEndBeforeTheRebuildEvictsARecoveredUser(t *testing.T) {
+	const maxSetupCount = 8
+	for range maxSetupCount {
+		if checkEpochEndBeforeTheRebuild(t) {
+			return
+		}
+	}
+	t.Fatalf("AddMembers returned ErrAlreadyMember in each of %d setups", maxSetupCount)
+}
+
+// checkEpochEndBeforeTheRebuild checks nothing if bob's background rebuild, which has a random delay, precedes his call.
+func checkEpochEndBeforeTheRebuild(t *testing.T) (hasTrigger bool) {
 	c := startCluster(t, clusterOptions{3, 0, 3, `eviction_delay = "1s"`})
 	phone, ama, bob, carol := c.enrolUser("kofi"), c.enrolUser("ama"), c.enrolUser("bob"), c.enrolUser("carol")
 	id := bob.createGroup(phone, ama)
@@ -120,7 +132,11 @@ func TestFaultEpochEndBeforeTheRebuildEvictsARecoveredUser(t *testing.T) {
 	harness.RequireSuccess(t, "restore", c.restoreBackup(backup))
 	time.Sleep(5 * time.Second)
 	bob.openDevice()
-	bob.addMember(id, ama.user)
+	_, err = bob.instance.Load().AddMembers(c.createContext(), id, ama.user)
+	if errors.Is(err, device.ErrAlreadyMember) {
+		return false
+	}
+	harness.RequireSuccess(t, "AddMembers", err)
 	bob.sendMessage(id, "from bob")
 	bob.addMember(id, carol.user)
 	carol.syncGroup(id)
@@ -130,6 +146,7 @@ func TestFaultEpochEndBeforeTheRebuildEvictsARecoveredUser(t *testing.T) {
 	for _, text := range []string{"from bob", "from carol"} {
 		harness.ExpectSuccess(t, "wait for the message "+text, tablet.waitForEvent(matchMessage(text)))
 	}
+	return true
 }
 
 // recoverUser returns the new device of user.
