@@ -66,7 +66,7 @@ var (
 	Seal         = NewStub[SealRequest, Empty](MethodSeal).WithClass(traffic.Revocation)
 	Evict        = NewStub[EvictRequest, Empty](MethodEvict).WithClass(traffic.Revocation)
 
-	ApplyRevocationBatch = NewStub[RevocationBatch, Empty](MethodRevocationBatch).WithClass(traffic.Revocation)
+	ApplyRevocationBatch = NewStub[RevocationBatch, RevocationBatchResponse](MethodRevocationBatch).WithClass(traffic.Revocation)
 	// SelectOfflineGroups returns those of the groups in which no member has a connected device.
 	SelectOfflineGroups = NewStub[GroupIDs, GroupIDs](MethodSelectOfflineGroups)
 )

@@ -71,7 +71,7 @@ func (x ExpediteResponse_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpediteResponse_Verdict.Descriptor instead.
 func (ExpediteResponse_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Caller is the identity that a gateway authenticated.
@@ -1225,6 +1225,51 @@ func (x *RevocationBatch) GetOffers() []*OfferRequest {
 	return nil
 }
 
+type RevocationBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each of RevocationBatch.evictions, whether the log of each of its groups already proposes it.
+	IsProposed    []bool `protobuf:"varint,1,rep,packed,name=is_proposed,json=isProposed,proto3" json:"is_proposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationBatchResponse) Reset() {
+	*x = RevocationBatchResponse{}
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationBatchResponse) ProtoMessage() {}
+
+func (x *RevocationBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationBatchResponse.ProtoReflect.Descriptor instead.
+func (*RevocationBatchResponse) Descriptor() ([]byte, []int) {
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RevocationBatchResponse) GetIsProposed() []bool {
+	if x != nil {
+		return x.IsProposed
+	}
+	return nil
+}
+
 type GroupIDs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupIds      [][]byte               `protobuf:"bytes,1,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
@@ -1234,7 +1279,7 @@ type GroupIDs struct {
 
 func (x *GroupIDs) Reset() {
 	*x = GroupIDs{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1291,7 @@ func (x *GroupIDs) String() string {
 func (*GroupIDs) ProtoMessage() {}
 
 func (x *GroupIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1304,7 @@ func (x *GroupIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupIDs.ProtoReflect.Descriptor instead.
 func (*GroupIDs) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupIDs) GetGroupIds() [][]byte {
@@ -1280,7 +1325,7 @@ type UnattendedGroups struct {
 
 func (x *UnattendedGroups) Reset() {
 	*x = UnattendedGroups{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1337,7 @@ func (x *UnattendedGroups) String() string {
 func (*UnattendedGroups) ProtoMessage() {}
 
 func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1350,7 @@ func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnattendedGroups.ProtoReflect.Descriptor instead.
 func (*UnattendedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnattendedGroups) GetUser() string {
@@ -1337,7 +1382,7 @@ type ExpediteRequest struct {
 
 func (x *ExpediteRequest) Reset() {
 	*x = ExpediteRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1394,7 @@ func (x *ExpediteRequest) String() string {
 func (*ExpediteRequest) ProtoMessage() {}
 
 func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1407,7 @@ func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteRequest.ProtoReflect.Descriptor instead.
 func (*ExpediteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpediteRequest) GetGroupId() []byte {
@@ -1403,7 +1448,7 @@ type ExpediteResponse struct {
 
 func (x *ExpediteResponse) Reset() {
 	*x = ExpediteResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1460,7 @@ func (x *ExpediteResponse) String() string {
 func (*ExpediteResponse) ProtoMessage() {}
 
 func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1473,7 @@ func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteResponse.ProtoReflect.Descriptor instead.
 func (*ExpediteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpediteResponse) GetVerdicts() []ExpediteResponse_Verdict {
@@ -1459,7 +1504,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1516,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1529,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupEvent) GetGroupId() []byte {
@@ -1550,7 +1595,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1607,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1620,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseRequest) GetGatewayId() uint64 {
@@ -1611,7 +1656,7 @@ type RevokedDevice struct {
 
 func (x *RevokedDevice) Reset() {
 	*x = RevokedDevice{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1668,7 @@ func (x *RevokedDevice) String() string {
 func (*RevokedDevice) ProtoMessage() {}
 
 func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1681,7 @@ func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedDevice.ProtoReflect.Descriptor instead.
 func (*RevokedDevice) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokedDevice) GetUser() string {
@@ -1680,7 +1725,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1737,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1750,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseGrant) GetCursor() uint64 {
@@ -1759,7 +1804,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1816,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1829,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeviceState) GetError() *v1.Error {
@@ -1860,7 +1905,7 @@ type HeadsRequest struct {
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1917,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1930,7 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeadsRequest) GetUsers() []string {
@@ -1931,7 +1976,7 @@ type HeadsResponse struct {
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +1988,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2001,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1996,7 +2041,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2053,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2066,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -2039,7 +2084,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2096,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2109,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{28}
 }
 
 // ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
@@ -2077,7 +2122,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[28]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2134,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[28]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2147,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{28}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -2123,7 +2168,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[29]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2180,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[29]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2193,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{29}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2270,7 +2315,10 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x0fRevocationBatch\x121\n" +
 	"\x05seals\x18\x01 \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\x12:\n" +
 	"\tevictions\x18\x02 \x03(\v2\x1c.korvel.service.EvictRequestR\tevictions\x124\n" +
-	"\x06offers\x18\x03 \x03(\v2\x1c.korvel.service.OfferRequestR\x06offers\"'\n" +
+	"\x06offers\x18\x03 \x03(\v2\x1c.korvel.service.OfferRequestR\x06offers\":\n" +
+	"\x17RevocationBatchResponse\x12\x1f\n" +
+	"\vis_proposed\x18\x01 \x03(\bR\n" +
+	"isProposed\"'\n" +
 	"\bGroupIDs\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\fR\bgroupIds\"C\n" +
 	"\x10UnattendedGroups\x12\x12\n" +
@@ -2358,75 +2406,76 @@ func file_internal_service_servicepb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_service_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_service_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_service_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_service_servicepb_service_proto_goTypes = []any{
-	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
-	(*Caller)(nil),                // 1: korvel.service.Caller
-	(*DeviceRequest)(nil),         // 2: korvel.service.DeviceRequest
-	(*AdministratorProof)(nil),    // 3: korvel.service.AdministratorProof
-	(*JoinAttempt)(nil),           // 4: korvel.service.JoinAttempt
-	(*PrepareJoin)(nil),           // 5: korvel.service.PrepareJoin
-	(*PrepareJoinRequest)(nil),    // 6: korvel.service.PrepareJoinRequest
-	(*PrepareJoinResponse)(nil),   // 7: korvel.service.PrepareJoinResponse
-	(*MembershipReport)(nil),      // 8: korvel.service.MembershipReport
-	(*UndoReport)(nil),            // 9: korvel.service.UndoReport
-	(*MembershipReports)(nil),     // 10: korvel.service.MembershipReports
-	(*ResolveJoinRequest)(nil),    // 11: korvel.service.ResolveJoinRequest
-	(*EvictRequest)(nil),          // 12: korvel.service.EvictRequest
-	(*SealRequest)(nil),           // 13: korvel.service.SealRequest
-	(*OfferRequest)(nil),          // 14: korvel.service.OfferRequest
-	(*RevocationBatch)(nil),       // 15: korvel.service.RevocationBatch
-	(*GroupIDs)(nil),              // 16: korvel.service.GroupIDs
-	(*UnattendedGroups)(nil),      // 17: korvel.service.UnattendedGroups
-	(*ExpediteRequest)(nil),       // 18: korvel.service.ExpediteRequest
-	(*ExpediteResponse)(nil),      // 19: korvel.service.ExpediteResponse
-	(*GroupEvent)(nil),            // 20: korvel.service.GroupEvent
-	(*LeaseRequest)(nil),          // 21: korvel.service.LeaseRequest
-	(*RevokedDevice)(nil),         // 22: korvel.service.RevokedDevice
-	(*LeaseGrant)(nil),            // 23: korvel.service.LeaseGrant
-	(*DeviceState)(nil),           // 24: korvel.service.DeviceState
-	(*HeadsRequest)(nil),          // 25: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),         // 26: korvel.service.HeadsResponse
-	(*RenewalRequest)(nil),        // 27: korvel.service.RenewalRequest
-	(*Empty)(nil),                 // 28: korvel.service.Empty
-	(*ChunkedResponse)(nil),       // 29: korvel.service.ChunkedResponse
-	(*Chunk)(nil),                 // 30: korvel.service.Chunk
-	(*v1.HistoryReceipt)(nil),     // 31: korvel.v1.HistoryReceipt
-	(*v1.Request)(nil),            // 32: korvel.v1.Request
-	(*Inviter)(nil),               // 33: korvel.service.Inviter
-	(*v1.Error)(nil),              // 34: korvel.v1.Error
-	(*v1.Membership)(nil),         // 35: korvel.v1.Membership
-	(*v1.Replacement)(nil),        // 36: korvel.v1.Replacement
-	(*v1.Record)(nil),             // 37: korvel.v1.Record
-	(v1.Device_State)(0),          // 38: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 39: korvel.v1.AccountUpdate
+	(ExpediteResponse_Verdict)(0),   // 0: korvel.service.ExpediteResponse.Verdict
+	(*Caller)(nil),                  // 1: korvel.service.Caller
+	(*DeviceRequest)(nil),           // 2: korvel.service.DeviceRequest
+	(*AdministratorProof)(nil),      // 3: korvel.service.AdministratorProof
+	(*JoinAttempt)(nil),             // 4: korvel.service.JoinAttempt
+	(*PrepareJoin)(nil),             // 5: korvel.service.PrepareJoin
+	(*PrepareJoinRequest)(nil),      // 6: korvel.service.PrepareJoinRequest
+	(*PrepareJoinResponse)(nil),     // 7: korvel.service.PrepareJoinResponse
+	(*MembershipReport)(nil),        // 8: korvel.service.MembershipReport
+	(*UndoReport)(nil),              // 9: korvel.service.UndoReport
+	(*MembershipReports)(nil),       // 10: korvel.service.MembershipReports
+	(*ResolveJoinRequest)(nil),      // 11: korvel.service.ResolveJoinRequest
+	(*EvictRequest)(nil),            // 12: korvel.service.EvictRequest
+	(*SealRequest)(nil),             // 13: korvel.service.SealRequest
+	(*OfferRequest)(nil),            // 14: korvel.service.OfferRequest
+	(*RevocationBatch)(nil),         // 15: korvel.service.RevocationBatch
+	(*RevocationBatchResponse)(nil), // 16: korvel.service.RevocationBatchResponse
+	(*GroupIDs)(nil),                // 17: korvel.service.GroupIDs
+	(*UnattendedGroups)(nil),        // 18: korvel.service.UnattendedGroups
+	(*ExpediteRequest)(nil),         // 19: korvel.service.ExpediteRequest
+	(*ExpediteResponse)(nil),        // 20: korvel.service.ExpediteResponse
+	(*GroupEvent)(nil),              // 21: korvel.service.GroupEvent
+	(*LeaseRequest)(nil),            // 22: korvel.service.LeaseRequest
+	(*RevokedDevice)(nil),           // 23: korvel.service.RevokedDevice
+	(*LeaseGrant)(nil),              // 24: korvel.service.LeaseGrant
+	(*DeviceState)(nil),             // 25: korvel.service.DeviceState
+	(*HeadsRequest)(nil),            // 26: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),           // 27: korvel.service.HeadsResponse
+	(*RenewalRequest)(nil),          // 28: korvel.service.RenewalRequest
+	(*Empty)(nil),                   // 29: korvel.service.Empty
+	(*ChunkedResponse)(nil),         // 30: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                   // 31: korvel.service.Chunk
+	(*v1.HistoryReceipt)(nil),       // 32: korvel.v1.HistoryReceipt
+	(*v1.Request)(nil),              // 33: korvel.v1.Request
+	(*Inviter)(nil),                 // 34: korvel.service.Inviter
+	(*v1.Error)(nil),                // 35: korvel.v1.Error
+	(*v1.Membership)(nil),           // 36: korvel.v1.Membership
+	(*v1.Replacement)(nil),          // 37: korvel.v1.Replacement
+	(*v1.Record)(nil),               // 38: korvel.v1.Record
+	(v1.Device_State)(0),            // 39: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),        // 40: korvel.v1.AccountUpdate
 }
 var file_internal_service_servicepb_service_proto_depIdxs = []int32{
-	31, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
+	32, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
 	1,  // 1: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	32, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	33, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	3,  // 3: korvel.service.DeviceRequest.administrator_proof:type_name -> korvel.service.AdministratorProof
 	4,  // 4: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	5,  // 5: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	33, // 6: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
-	34, // 7: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	35, // 8: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	34, // 6: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
+	35, // 7: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	36, // 8: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	4,  // 9: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	9,  // 10: korvel.service.MembershipReport.undo:type_name -> korvel.service.UndoReport
 	8,  // 11: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	4,  // 12: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	36, // 13: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
+	37, // 13: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
 	13, // 14: korvel.service.RevocationBatch.seals:type_name -> korvel.service.SealRequest
 	12, // 15: korvel.service.RevocationBatch.evictions:type_name -> korvel.service.EvictRequest
 	14, // 16: korvel.service.RevocationBatch.offers:type_name -> korvel.service.OfferRequest
 	0,  // 17: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	37, // 18: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	22, // 19: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	34, // 20: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	38, // 21: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	31, // 22: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	39, // 23: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	30, // 24: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	38, // 18: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	23, // 19: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	35, // 20: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	39, // 21: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	32, // 22: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	40, // 23: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	31, // 24: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -2446,7 +2495,7 @@ func file_internal_service_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_servicepb_service_proto_rawDesc), len(file_internal_service_servicepb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

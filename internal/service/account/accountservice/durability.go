@@ -18,7 +18,7 @@ func (t revocationTask) confirmDurability(ctx context.Context, state *accountpb.
 	onSuccess := func() { successes <- struct{}{} }
 	for id := range groupShards {
 		if t.jobs != nil {
-			t.jobs.checkpoints[id].addRequest(ctx, nil, onSuccess)
+			t.jobs.checkpoints[id].addRequest(ctx, nil, func(bool) { onSuccess() })
 			continue
 		}
 		go func() {

@@ -39,6 +39,8 @@ type fixture struct {
 	evictions recorder[*servicepb.EvictRequest]
 	seals     recorder[*servicepb.SealRequest]
 	batches   recorder[*servicepb.RevocationBatch]
+	// proposesEvictions is the answer of the group shards to the evictions of a batch.
+	proposesEvictions atomic.Bool
 
 	isOffline, isPresenceUnknown, isGroupLedgerStalled atomic.Bool
 }
@@ -99,7 +101,10 @@ func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture), wra
 		f.cluster = shardtest.NewCluster(t, layout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,
 			shard.KindGroup: func(shard.Replica, shard.Router) shard.Service {
-				return groupStub{evictions: &f.evictions, seals: &f.seals, batches: &f.batches, isLedgerStalled: &f.isGroupLedgerStalled}
+				return groupStub{
+					evictions: &f.evictions, seals: &f.seals, batches: &f.batches, isLedgerStalled: &f.isGroupLedgerStalled,
+					proposesEvictions: &f.proposesEvictions,
+				}
 			},
 		})
 		f.laptop = f.enrolDevice(korvelv1.SignIn_ENROL)
@@ -150,6 +155,8 @@ type groupStub struct {
 	seals     *recorder[*servicepb.SealRequest]
 	batches   *recorder[*servicepb.RevocationBatch]
 
+	proposesEvictions *atomic.Bool
+
 	isLedgerStalled *atomic.Bool
 }
 
@@ -168,7 +175,12 @@ func (g groupStub) HandleRequest(request shard.Request) {
 		}
 		return
 	case servicepb.MethodRevocationBatch:
-		servicepb.ApplyRevocationBatch.Serve(request, g.batches.recordRequest)
+		servicepb.ApplyRevocationBatch.Serve(request,
+			func(batch *servicepb.RevocationBatch, reply func(*servicepb.RevocationBatchResponse, error)) {
+				g.batches.recordValue(batch)
+				isProposed := slices.Repeat([]bool{g.proposesEvictions.Load()}, len(batch.Evictions))
+				reply(&servicepb.RevocationBatchResponse{IsProposed: isProposed}, nil)
+			})
 		return
 	case servicepb.MethodSelectOfflineGroups:
 		servicepb.SelectOfflineGroups.Serve(request, func(groups *servicepb.GroupIDs, reply func(*servicepb.GroupIDs, error)) {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/platform/wirefield"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -21,6 +24,8 @@ const (
 	requestCost     = 2
 	maxJobReads     = 2
 	maxJobProposals = 64
+	// An eviction that the logs propose needs no repetition, unless a group shard has been restored since.
+	proposedEvictionInterval = 5 * time.Minute
 )
 
 // jobScheduler bounds the work that the revocations of jobs have in flight on one leader, so that any other revocation
@@ -37,12 +42,16 @@ func newJobScheduler(ctx context.Context, s *service) *jobScheduler {
 		batches: map[shard.ID]*callQueue{}, checkpoints: map[shard.ID]*callQueue{},
 	}
 	for _, id := range append(s.router.Layout().ListShards(shard.KindGroup), s.replica.ShardID()) {
-		j.checkpoints[id] = &callQueue{call: func(*servicepb.RevocationBatch) bool { return s.waitForCheckpoint(ctx, id) }}
-		j.batches[id] = &callQueue{call: func(batch *servicepb.RevocationBatch) bool {
-			return s.retryUntilSuccess(ctx, "send a revocation batch", func() error {
-				_, err := servicepb.ApplyRevocationBatch.Call(ctx, s.router, id, batch)
+		j.checkpoints[id] = &callQueue{call: func(*servicepb.RevocationBatch) ([]bool, bool) {
+			return nil, s.waitForCheckpoint(ctx, id)
+		}}
+		j.batches[id] = &callQueue{call: func(batch *servicepb.RevocationBatch) (isProposed []bool, hasSucceeded bool) {
+			hasSucceeded = s.retryUntilSuccess(ctx, "send a revocation batch", func() error {
+				response, err := servicepb.ApplyRevocationBatch.Call(ctx, s.router, id, batch)
+				isProposed = response.GetIsProposed()
 				return err
 			})
+			return isProposed, hasSucceeded
 		}}
 	}
 	return j
@@ -92,8 +101,8 @@ func (t revocationTask) proposeStep(ctx context.Context, command *accountpb.Comm
 
 // callQueue merges requests into one call at a time. Seals go first, and otherwise the order is FIFO.
 type callQueue struct {
-	// call repeats a failed call, and returns false once the term has ended.
-	call func(*servicepb.RevocationBatch) bool
+	// call repeats a failed call until the term has ended. It returns RevocationBatchResponse.is_proposed.
+	call func(*servicepb.RevocationBatch) (isProposed []bool, hasSucceeded bool)
 
 	mutex         sync.Mutex
 	seals, others []queuedRequest
@@ -103,11 +112,12 @@ type callQueue struct {
 type queuedRequest struct {
 	ctx       context.Context
 	batch     *servicepb.RevocationBatch
-	onSuccess func()
+	onSuccess func(isProposed bool)
 }
 
 // addRequest calls onSuccess, which must not block, after a call that starts later. It drops batch if ctx ends first.
-func (q *callQueue) addRequest(ctx context.Context, batch *servicepb.RevocationBatch, onSuccess func()) {
+// batch has at most one eviction, and isProposed means that the logs of all its groups propose it.
+func (q *callQueue) addRequest(ctx context.Context, batch *servicepb.RevocationBatch, onSuccess func(isProposed bool)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queue := &q.others
@@ -129,11 +139,15 @@ func (q *callQueue) runCalls() {
 			merged.Evictions = append(merged.Evictions, request.batch.GetEvictions()...)
 			merged.Offers = append(merged.Offers, request.batch.GetOffers()...)
 		}
-		if !q.call(merged) {
+		isProposed, hasSucceeded := q.call(merged)
+		if !hasSucceeded {
 			return
 		}
+		evictionIndex := 0
 		for _, request := range requests {
-			request.onSuccess()
+			evictionCount := len(request.batch.GetEvictions())
+			request.onSuccess(evictionCount > 0 && evictionIndex < len(isProposed) && isProposed[evictionIndex])
+			evictionIndex += evictionCount
 		}
 	}
 }
@@ -172,14 +186,38 @@ func computeBatchCost(batch *servicepb.RevocationBatch) (cost int) {
 }
 
 // requestRepeater enqueues the repetitions of one user's offers or evictions. A group shard keeps them only in memory.
-type requestRepeater map[shard.ID]*atomic.Bool
+type requestRepeater map[shard.ID]*repeatedRequest
 
-// enqueueRequest skips batch while the previous one for the shard id is still queued.
+type repeatedRequest struct {
+	isQueued atomic.Bool
+	// proposedDigest identifies an eviction that the logs of all its groups proposed at proposedTime. Both belong to
+	// the queue while isQueued is set.
+	proposedDigest uint64
+	proposedTime   time.Time
+}
+
+// enqueueRequest skips batch while the previous one for the shard id is still queued, and for proposedEvictionInterval
+// after that shard has found the same eviction in its groups' logs.
 func (r requestRepeater) enqueueRequest(ctx context.Context, jobs *jobScheduler, id shard.ID, batch *servicepb.RevocationBatch) {
 	if r[id] == nil {
-		r[id] = new(atomic.Bool)
+		r[id] = &repeatedRequest{}
 	}
-	if isQueued := r[id]; !isQueued.Swap(true) {
-		jobs.batches[id].addRequest(ctx, batch, func() { isQueued.Store(false) })
+	request := r[id]
+	if request.isQueued.Load() {
+		return
 	}
+	var digest uint64
+	if len(batch.Evictions) > 0 {
+		digest = xxhash.Sum64(wirefield.EncodeMessage(batch))
+	}
+	if digest == request.proposedDigest && time.Since(request.proposedTime) < proposedEvictionInterval {
+		return
+	}
+	request.isQueued.Store(true)
+	jobs.batches[id].addRequest(ctx, batch, func(isProposed bool) {
+		if isProposed {
+			request.proposedDigest, request.proposedTime = digest, time.Now()
+		}
+		request.isQueued.Store(false)
+	})
 }

@@ -107,7 +107,7 @@ func (t revocationTask) startSeal(ctx context.Context, id shard.ID, request *ser
 	if t.jobs != nil {
 		parts := splitSeal(request)
 		for index, part := range parts {
-			t.jobs.batches[id].addRequest(ctx, &servicepb.RevocationBatch{Seals: []*servicepb.SealRequest{part}}, func() {
+			t.jobs.batches[id].addRequest(ctx, &servicepb.RevocationBatch{Seals: []*servicepb.SealRequest{part}}, func(bool) {
 				if index == len(parts)-1 { // The queue keeps their order.
 					confirmations <- id
 				}

@@ -3,6 +3,7 @@ package groupservice
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,9 @@ const (
 )
 
 // applyRevocationBatch returns once the seals are in the log. The accounts repeat the offers and evictions.
-func (s *service) applyRevocationBatch(ctx context.Context, batch *servicepb.RevocationBatch) (*servicepb.Empty, error) {
+func (s *service) applyRevocationBatch(
+	ctx context.Context, batch *servicepb.RevocationBatch,
+) (*servicepb.RevocationBatchResponse, error) {
 	var calls errgroup.Group
 	for _, seal := range batch.Seals {
 		calls.Go(func() error {
@@ -39,14 +42,29 @@ func (s *service) applyRevocationBatch(ctx context.Context, batch *servicepb.Rev
 	} else if len(batch.Seals) > 0 {
 		s.jobBacklog.RecordSeal(time.Now())
 	}
-	for _, request := range batch.Evictions {
-		err = errors.Join(err, s.queueEviction(ctx, request))
+	response := &servicepb.RevocationBatchResponse{IsProposed: make([]bool, len(batch.Evictions))}
+	for index, request := range batch.Evictions {
+		if response.IsProposed[index] = s.isEvictionProposed(request); !response.IsProposed[index] {
+			err = errors.Join(err, s.queueEviction(ctx, request))
+		}
 	}
 	for _, request := range batch.Offers {
 		groupIDs := request.GroupIds
 		err = errors.Join(err, s.queueOffer(s.newOffer(ctx, request), groupIDs))
 	}
-	return &servicepb.Empty{}, err
+	return response, err
+}
+
+// isEvictionProposed reports whether request would have no effect in any of its groups. It is false after an error.
+func (s *service) isEvictionProposed(request *servicepb.EvictRequest) (isProposed bool) {
+	err := s.readSnapshot(func(view *group.View) error {
+		isProposed = request.MayRejoin && !slices.ContainsFunc(request.GroupIds, func(groupID []byte) bool {
+			id, err := group.ParseID(groupID)
+			return err != nil || view.GetRemoval(id, request.User).GetEvictBelowCount() < request.RevocationCount
+		})
+		return nil
+	})
+	return isProposed && err == nil
 }
 
 func (s *service) queueEviction(ctx context.Context, request *servicepb.EvictRequest) error {

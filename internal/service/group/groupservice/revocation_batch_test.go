@@ -1,6 +1,7 @@
 package groupservice
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +90,27 @@ func TestLogProposesTheEvictionThatNoInvitedMemberCommits(t *testing.T) {
 			f.requireMembership(f.members[0], korvelv1.Membership_EVICTED, 0)
 		})
 	}
+}
+
+func TestRepeatedEvictionIsReportedOnceTheLogProposesIt(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		requireProposed := func(expected ...bool) {
+			f.Helper()
+			groupIDs := [][]byte{f.id[:]}
+			batch := &servicepb.RevocationBatch{Evictions: []*servicepb.EvictRequest{
+				{User: f.members[0].User, RevocationCount: 1, MayRejoin: true, GroupIds: groupIDs},
+				{User: f.members[0].User, RevocationCount: 2, MayRejoin: true, GroupIds: groupIDs},
+			}[:len(expected)]}
+			response := grouptest.Must(servicepb.ApplyRevocationBatch.Call(f.Context(), f.cluster.Router(2), groupShard, batch))
+			if !slices.Equal(response.IsProposed, expected) {
+				f.Fatalf("is_proposed is %v, expected %v", response.IsProposed, expected)
+			}
+		}
+		f.startJob(f.members[0])
+		requireProposed(false)
+		time.Sleep(collectionTime)
+		requireProposed(true, false)
+	})
 }
 
 func TestInvitedEvictionThatTheLogHasProposedMeanwhileIsAccepted(t *testing.T) {
