@@ -43,8 +43,9 @@ type connector struct {
 	// outageStartTime is that of the first of failureCount failures.
 	outageStartTime time.Time
 	restart         restartDetector
-	// hasReachedOtherNode means that a node which is no home accepted a TCP connection before the latest attempt.
-	hasReachedOtherNode bool
+	// homeRoundEnd is zero until a node that is no home has accepted a TCP connection. It is then the
+	// dialer.failedDialCount at which a further round of dials to the homes has failed.
+	homeRoundEnd int
 	// nearestHome is nil until startNearestHomeSearch has started one.
 	nearestHome chan string
 }

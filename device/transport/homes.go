@@ -35,15 +35,17 @@ func (c *connection) offerHomes(addresses []string) {
 // after such a node was reached: until then the cause may be the client's own link. A revocation skips that check.
 // See journal/recovery.md.
 func (c *connector) selectNextNodes() {
-	nodes, hadReachedOtherNode := c.nodes, c.hasReachedOtherNode
-	c.hasReachedOtherNode = false
+	nodes, roundEnd := c.nodes, c.homeRoundEnd
+	c.homeRoundEnd = 0
 	nodes.excludeOtherNodes()
 	switch homeCount := len(nodes.addresses); {
 	case len(nodes.otherAddresses) == 0, c.failureCount < 2*homeCount && nodes.failedDialCount < homeCount:
-	case hadReachedOtherNode || c.client.isUrgent():
+	case c.client.isUrgent(), roundEnd > 0 && (nodes.failedDialCount == 0 || nodes.failedDialCount >= roundEnd):
 		nodes.includeOtherNodes()
-	default:
-		c.hasReachedOtherNode = c.probeOtherNodes()
+	case roundEnd > 0:
+		c.homeRoundEnd = roundEnd
+	case c.probeOtherNodes():
+		c.homeRoundEnd = nodes.failedDialCount + homeCount
 	}
 }
 

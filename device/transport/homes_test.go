@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -54,7 +55,8 @@ func TestClientMovesToItsHomeWithCallInFlight(t *testing.T) {
 }
 
 // connectWithHomes returns the first node that accepts a client which has three homes among 30 nodes, and has been
-// displaced from the preferred one. A dial to a node for which isReachable returns false times out.
+// displaced from the preferred one. A dial to a node for which isReachable returns false times out, and otherwise the
+// preferred one refuses it.
 func connectWithHomes(t *testing.T, isReachable, hasCapacity func(address string) bool) (acceptingAddress string) {
 	homes := []string{"home0", "home1", "home2"}
 	client := &Client{stopped: make(chan struct{}), changed: make(chan struct{}), outage: make(chan struct{})}
@@ -65,9 +67,11 @@ func connectWithHomes(t *testing.T, isReachable, hasCapacity func(address string
 		client.config.Addresses = append(client.config.Addresses, fmt.Sprint("other", index))
 	}
 	client.config.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-		if address == homes[0] || !isReachable(address) {
+		if !isReachable(address) {
 			<-ctx.Done()
 			return nil, ctx.Err()
+		} else if address == homes[0] {
+			return nil, errors.New("injected failure")
 		}
 		socket, _ := net.Pipe()
 		return socket, nil
