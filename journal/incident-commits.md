@@ -67,7 +67,7 @@ A profile of the nodes over the first 25 s had 172 core-seconds with the ordinar
 validating commits 10. At that cost the target needs 7,000 core-seconds, or 23 cores for five minutes, without the gateways' 1.3 TB. Nine nodes' slots last for it
 while an invited commit takes under about 0.5 s (calculated).
 
-Still open: the accounts repeat the evictions of offline groups every 8 s for as long as those stay offline, and each repetition costs the group's leader reads.
+The accounts repeated the evictions of offline groups every 8 s for as long as those stayed offline. That was [fixed later](revocation-jobs.md#evictions-in-offline-groups).
 
 ## Wrong guesses
 

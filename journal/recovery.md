@@ -171,6 +171,67 @@ Virtual time charges nothing for store reads, and showed no clear change with th
 **An invalid run.** With 10,500 connections, on cores that other work had taken, the worker ran out of file descriptors and 15,000 calls failed. One reporter could not start, so its theft was never
 reported, and the checker counted its 150 groups as violations of P3.
 
+## Three causes of the third peak run
+
+These follow causes 2, 3 and 5 of [that run](where-the-time-goes.md#ranked-causes). The figures are from its nodes' metrics, or from virtual time with temporary tests. No run at the peak's size had these changes when this was written.
+
+### Devices that left their homes
+
+We first suspected that the returned gateways had reloaded their indexes, but no stream was reset. We then suspected the limit of connections. A device leaves that way only if both of its live homes are full, and it then has to go elsewhere.
+
+The way that we could reproduce is a stall of the device's *own* link, as in cause 1. Two rounds of dials timed out, and the client put all other nodes ahead of its homes. It was dialling those when its link returned.
+Another node now gets one attempt at a time, and only if the homes have failed for a round after such a node accepted a TCP connection. A revocation skips that check.
+
+| | Before | One attempt at the homes after the check | **A round** |
+|---|---|---|---|
+| Membership queries after a stall of 15 s. 450 users, 4 of 12 gateways killed, seeds 1 to 3 | 1,053; 1,024; 920 | 296; 335; 327 | 4; 3; 9 |
+| One client and 30 nodes: outages of 171 that end at a node that is no home. The preferred home is silent; refuses | 158; not run | 0; 135 | Not run; 0 |
+
+With three silent homes a client still connects elsewhere within 5 s. A first version made the check after the second round, and needed 10 s.
+
+The data nodes still serve queries and catch-up with up to all cores but one. In the run, each took 1 to 2.5 cores more, and goroutines waited at most 6 ms for one in any sample. The congested node's throughput fell
+when its host withheld 1.5 to 1.9 cores. So a limit of half the cores would not have acted, and virtual time, which charges nothing for reads, cannot judge a lower one.
+
+### A slow disk beside a lost replica
+
+Each of 3 gateways sent 92 messages a second to each shard, as at the peak. One replica was killed, and another had the slow disk for 12 s more.
+
+| Syncs | Delivery p99 in the last seconds of the fault; slowest delivery |
+|---|---|
+| 70 ms | 0.2 s; 1.0 s |
+| 5 ms, and every twelfth 800 ms | 0.8 s; 1.7 s |
+| 300 ms, seeds 1 to 3 | The backlog lasted until the fault's end; 9.1, 9.5, 9.3 s |
+| The same, with the change below | About 1 s; 6.3, 6.5, 6.3 s |
+
+So syncs of 70 ms limit nothing. But that was only the run's mean: the node had a write of over 0.1 s in flight, or a lagging applier, for 71% of the time. Its leader held 5.6 MB of proposals at 4,000 a second, which is about
+what 30 gateways' minimum windows hold, at a latency of 1 s. **The windows had been dismissed too early.** They take any latency for a queue, fall to their minimum, and learnt an eighth of it in each round trip.
+Whether that disk had the bandwidth for more is still unknown.
+
+The table is from a model with the real windows. Its last column has 30 gateways that offer 1.5 times a leader's 6,000 messages a second, whose queue each request of a revocation shares.
+
+| A delay that remains at the minimum | Longest wait: syncs of 0.3 s; 1 s; every twelfth 0.8 s and the others 1 ms | The saturated leader's queue after a minute |
+|---|---|---|
+| Joins the base by an eighth | 6.6 s; over 33 s; 10.7 s | 0.25 to 0.3 s |
+| Joins it at once | 3.3 s; over 28 s; 6.2 s | Not run |
+| And the window doubles again | 1.8 s; 11 s; 2.9 s | **1.1 to 1.6 s.** Each window adopted the queue of the others |
+| Only while the base is below the target | 1.7 s; 11 s; 2.8 s | 0.5 s |
+| **And only above twice the target** | 2.1 s; 11 s; 3.1 s | 0.2 to 0.25 s |
+
+Syncs with an exponential distribution and a mean of 0.3 s still hold a window near its minimum, because each short one lowers the base. Subtracting the leader's wait for syncs from the samples would cure that.
+It was not built: on a disk that lacks bandwidth, a revocation would then wait behind up to 256 MB of proposals.
+
+### Gateways that were starved of CPU time
+
+**Their verdicts were right.** Their hosts withheld 2 to 4 of 6 cores, mostly for the following 30 s too, and their pushes waited up to 7.6 s. They did move more devices than they had to.
+A build that asked half of the clients and then waited 2 s was worse in every pair, so nothing changed. It ran `slow_gateway` without thefts, with seeds 1 and 2.
+
+| The link carries | Worst second's delivery p99: as it is; by halves | Handshakes of all gateways |
+|---|---|---|
+| A fifth of its traffic | 7.6, 7.6 s; 10.7, 8.9 s | 433, 372; 439, 409 |
+| 60% | 6.6, 12.3 s; 11.5, 19.9 s | 369, 394; 319, 128 |
+
+In the run of 19.9 s hardly a device moved, so the detector probably never fired: 60% is near its threshold.
+
 ## Open
 
 - A restart of all nodes under load needed a minute or more on separate machines, which have not run the changes above. No fault of a gateway ends there within its goal of 5 s.

@@ -76,9 +76,13 @@ The loads differ, so the last two steps are not separated from the noise. The lo
 - **The signature first covered only the resolved keys**, which a gateway had supplied. See [bound-tokens.md](bound-tokens.md).
 - A job's seal was first not cut at 1,024 groups.
 
-## Left open
+## Evictions in offline groups
 
 While 900,000 leaves waited for eviction in groups with no member online, their repetition every 8 s took about two cores of each node.
+Once the log proposes an eviction, a repetition has no effect. The group shard now reports that for all of a user's groups in it, and the account repeats the same
+request after 5 minutes: 12 times an hour instead of 450. The account still lists the user's leaves every 8 s. The CPU time was not measured again.
+
+A backoff by age was rejected. Each repetition proposes at most 8 evictions of a group, so it would have stretched those of a large group from minutes to hours.
 
 ## All figures of the two sizes
 
