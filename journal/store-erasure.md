@@ -22,6 +22,19 @@ A wrong report, or a recovery, did the same.
 | Thief | Uses the exchange to be served | | A revoked key gets only refusals. Its confirmation writes at most once |
 
 A delay before the notice would protect the owner in the seventh row. It would also miss the short time in which a stolen laptop is still online, which is the point of the feature.
+Nothing else distinguishes that thief from an owner who erases a stolen laptop: each has an active device and the sign-in. Requiring a second sibling fails for the usual two devices,
+and requiring the help desk removes the owner's erasure. The thief's revocation of the phone has by then made its unread messages unreadable, so the erasure adds only the loss of a browser's application data.
+
+## A forged lockout
+
+A gateway's unsigned refusal ends a store's use, and on a full disk the lockout's row replaces the store. This stays open, as `TestFaultForgedLockoutErasesAFullStore`.
+
+| Option | Verdict |
+|---|---|
+| Erase a full store only with a signed proof | The erasure is not the loss: with free space, the row alone makes `Open` fail for good. Not built |
+| Store the lockout only with a signed proof, from a second authentication | A laptop that goes offline after the refusal, or a slow account shard, then leaves a really stolen store readable. Not built |
+| Put the proof into the first refusal | Gateways and group shards refuse without asking the account. Each lease grant would need a signature for each device, within the lockout's time. Not built |
+| `Open` deletes the row if a node accepts the device | A restore that has lost the revocation, or a gateway, then reopens a stolen store. Not built |
 
 ## Reaching a locked-out device
 
