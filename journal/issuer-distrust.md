@@ -38,7 +38,11 @@ The first audit saw only the current trees. Senders kept encrypting deposits to 
 A forged one ends as a forged leaf does: the epoch closes, no deposit is released, and the real user may rejoin. A tree can have expired only if 0.2.0 made the eviction or the user had no device. That leaf counts as unverifiable.
 
 Devices see the service's removal of any forged leaf as an eviction. A gateway that has the leaked key can therefore still list that user as a recipient, with device keys of its own, as it can a user who has left.
-The sender then reports `MemberEvicted`, and a member's removal of the user ends it.
+The sender then reports `MemberEvicted`, and a member's removal of the user ends it. `TestFaultGatewayGetsADepositForAnExpelledLeaf` shows the same for a user whom an undo has removed.
+
+I built a mark in the signed proposal of each expelled leaf, for which a device records no eviction. That test then passed, but `TestFaultDistrustCompletesARevokedDevicesLeave` failed: after a request to leave, the epoch has
+two different proposals for one leaf. Devices, also of 0.3.0, commit the first, the service keeps only the last, and the group stays sealed. Marking only a leaf without a pending proposal avoids that, but the forger then
+asks to leave first. A leave cannot have the mark, since a revocation can still turn it into an eviction. I dropped the change.
 
 ## Devices
 
