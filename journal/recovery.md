@@ -227,7 +227,7 @@ A build that asked half of the clients and then waited 2 s was worse in every pa
 
 | The link carries | Worst second's delivery p99: as it is; by halves | Handshakes of all gateways |
 |---|---|---|
-| A fifth of its traffic | 7.6, 7.6 s; 10.7, 8.9 s | 433, 372; 439, 409 |
+| A fifth of its traffic | 7.6, 7.6 s; 10.7, 8.9 s | 433, 372; 439, 403 |
 | 60% | 6.6, 12.3 s; 11.5, 19.9 s | 369, 394; 319, 128 |
 
 In the run of 19.9 s hardly a device moved, so the detector probably never fired: 60% is near its threshold.
