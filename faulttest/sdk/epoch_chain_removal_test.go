@@ -103,7 +103,12 @@ func TestFaultPartialChainDisplacesCompleteTransfer(t *testing.T) {
 		first.stopProcess()
 		second.stopProcess()
 		phoneBackup := phone.backUpStore()
+		// After a slow store write of the phone, a sibling could commit the removal. The backup would then need no resync.
+		tablet.requireCall(request{Operation: "disconnect"})
+		laptop.requireCall(request{Operation: "disconnect"})
 		phone.revokeDevice(first)
+		tablet.requireCall(request{Operation: "connect"})
+		laptop.requireCall(request{Operation: "connect"})
 		ama.sendMessage(group, "first")
 		tablet.syncDevice()
 		tabletBackup := tablet.backUpStore()
