@@ -121,8 +121,6 @@ type Account struct {
 	ranges           []*korvelv1.GenerationRange
 	reservationCount int
 	revocations      map[credential.DeviceID]*korvelv1.RevocationStatus
-	// reportedIDs are the devices of which a status has had IsReported.
-	reportedIDs map[credential.DeviceID]bool
 	// lastResortSequence is the latest head at which the service had a current last-resort KeyPackage.
 	lastResortSequence uint64
 	// doneCount is the count of the latest revocation that was done at the membership cursor.
@@ -300,9 +298,8 @@ func (a *Account) Sync(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if update := response.GetAccount(); korvelv1.GetIncarnation(update.GetHeadSequence()) > 0 && update.RevocationCount < knownCount {
-			a.session.Stop(errLostRevocation)
-			return errLostRevocation
+		if err := a.checkSeenRevocations(ctx, response.GetAccount(), knownCount); err != nil {
+			return err
 		}
 		if isComplete, err := a.applySyncResponse(response); err != nil {
 			return err
@@ -414,9 +411,9 @@ type accountChange struct {
 
 func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 	sequence, version := c.stored.Sequence, c.stored.MembershipVersion
-	hasNewKeys := c.adoptCatchUpKeys(update.CatchUpKeys)
+	needsSave := c.adoptCatchUpKeys(update.CatchUpKeys)
 	defer func() {
-		if hasNewKeys || c.stored.Sequence != sequence || c.stored.MembershipVersion != version || len(c.changes) > 0 {
+		if needsSave || c.stored.Sequence != sequence || c.stored.MembershipVersion != version || len(c.changes) > 0 {
 			c.save(c.changes)
 		}
 	}()
@@ -447,7 +444,7 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 	}
 	for _, status := range update.Revocations {
 		if status.Done || update.MembershipVersion >= version {
-			c.applyRevocationStatus(status)
+			needsSave = c.applyRevocationStatus(status) || needsSave
 		}
 		if status.Done && !update.HasMore && c.stored.MembershipVersion >= update.MembershipVersion {
 			c.doneCount = max(c.doneCount, status.RevocationCount)

@@ -19,8 +19,6 @@ import (
 // rolled-back inner group. Its siblings cannot follow that resync, so they need the secrets in a transfer.
 const rollbackSecretRetention = 24 * time.Hour
 
-var errLostRevocation = fmt.Errorf("%w, and must recover the account: %w", failure.ErrRevoked, failure.ErrRevocationLost)
-
 // isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
 func (a *Account) isNextRecord(record *korvelv1.AccountRecord) bool {
 	return cmp.Or(record.PreviousSequence, record.Sequence-1) <= a.stored.Sequence && a.stored.Sequence < record.Sequence

@@ -39,7 +39,9 @@ func (a *Account) FindRevocation(ctx context.Context, id credential.DeviceID) (*
 	if status.GetIsReported() { // The service may not push it, and WatchRevocation must notice its loss.
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.applyRevocationStatus(status.CloneVT())
+		if needsSave := a.applyRevocationStatus(status.CloneVT()); needsSave {
+			a.save(nil)
+		}
 	}
 	return status, err
 }
@@ -73,16 +75,12 @@ func (a *Account) SubmitRevocation(ctx context.Context, request *korvelv1.Revoke
 }
 
 // applyRevocationStatus keeps the newest status. Replies and pushes can overtake each other.
-func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
+func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) (needsSave bool) {
 	if len(status.DeviceKey) != len(credential.DeviceID{}) {
-		return
+		return false
 	}
 	if a.revocations == nil {
 		a.revocations = map[credential.DeviceID]*korvelv1.RevocationStatus{}
-		a.reportedIDs = map[credential.DeviceID]bool{}
-	}
-	if status.IsReported {
-		a.reportedIDs[credential.DeviceID(status.DeviceKey)] = true
 	}
 	known := a.revocations[credential.DeviceID(status.DeviceKey)]
 	isNewer := !known.GetDone() && (status.Acknowledged || !known.GetAcknowledged()) && (status.Sealed || !known.GetSealed()) &&
@@ -101,6 +99,7 @@ func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) {
 	if isNewer {
 		a.revocations[credential.DeviceID(status.DeviceKey)] = status
 	}
+	return a.recordSeenRevocation(status)
 }
 
 func (a *Account) getRevocationStatus(id credential.DeviceID) *korvelv1.RevocationStatus {
@@ -112,7 +111,7 @@ func (a *Account) getWatchedStatus(id credential.DeviceID) (*korvelv1.Revocation
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	status := a.revocations[id]
-	if a.reportedIDs[id] && !status.GetIsReported() {
+	if status != nil && !status.IsReported && a.findSeenRevocation(id[:]).GetIsReported() {
 		return nil, failure.ErrRevocationLost
 	}
 	return status, nil
@@ -181,8 +180,9 @@ func (a *Account) WatchRevocation(
 
 func (a *Account) pollRevocation(ctx context.Context, id credential.DeviceID) error {
 	earlier := a.getRevocationStatus(id)
+	wasSeen := earlier != nil || readLocked(a, func() bool { return a.findSeenRevocation(id[:]) != nil })
 	status, err := a.readRevocation(ctx, id, false)
-	if isAbsent := failure.HasCode(err, korvelv1.Error_NOT_FOUND); isAbsent && earlier != nil {
+	if isAbsent := failure.HasCode(err, korvelv1.Error_NOT_FOUND); isAbsent && wasSeen {
 		return failure.ErrRevocationLost
 	} else if isAbsent {
 		return nil
@@ -200,7 +200,9 @@ func (a *Account) pollRevocation(ctx context.Context, id credential.DeviceID) er
 	if status.ReopenedIncarnation < incarnation && a.revocations[id].GetReopenedIncarnation() == incarnation {
 		delete(a.revocations, id)
 	}
-	a.applyRevocationStatus(status)
+	if needsSave := a.applyRevocationStatus(status); needsSave {
+		a.save(nil)
+	}
 	return nil
 }
 

@@ -108,6 +108,8 @@ type Account struct {
 	IsEnrolmentIncomplete bool `protobuf:"varint,79,opt,name=is_enrolment_incomplete,json=isEnrolmentIncomplete,proto3" json:"is_enrolment_incomplete,omitempty"`
 	// Absent before release 0.4.0.
 	ReportedDevices *ReportedDevices `protobuf:"bytes,240,opt,name=reported_devices,json=reportedDevices,proto3" json:"reported_devices,omitempty"`
+	// The latest revocations of which the device has had a status, oldest first.
+	SeenRevocations []*SeenRevocation `protobuf:"bytes,241,rep,name=seen_revocations,json=seenRevocations,proto3" json:"seen_revocations,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -478,6 +480,75 @@ func (x *Account) GetReportedDevices() *ReportedDevices {
 	return nil
 }
 
+func (x *Account) GetSeenRevocations() []*SeenRevocation {
+	if x != nil {
+		return x.SeenRevocations
+	}
+	return nil
+}
+
+type SeenRevocation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// A status has had is_reported.
+	IsReported bool `protobuf:"varint,2,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// The latest incarnation of the account's log in which the device is known to be revoked.
+	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenRevocation) Reset() {
+	*x = SeenRevocation{}
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenRevocation) ProtoMessage() {}
+
+func (x *SeenRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenRevocation.ProtoReflect.Descriptor instead.
+func (*SeenRevocation) Descriptor() ([]byte, []int) {
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SeenRevocation) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *SeenRevocation) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
+}
+
+func (x *SeenRevocation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type CatchUpKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
@@ -489,7 +560,7 @@ type CatchUpKey struct {
 
 func (x *CatchUpKey) Reset() {
 	*x = CatchUpKey{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +572,7 @@ func (x *CatchUpKey) String() string {
 func (*CatchUpKey) ProtoMessage() {}
 
 func (x *CatchUpKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +585,7 @@ func (x *CatchUpKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpKey.ProtoReflect.Descriptor instead.
 func (*CatchUpKey) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CatchUpKey) GetDeviceKey() []byte {
@@ -556,7 +627,7 @@ type ReplacedLeaf struct {
 
 func (x *ReplacedLeaf) Reset() {
 	*x = ReplacedLeaf{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +639,7 @@ func (x *ReplacedLeaf) String() string {
 func (*ReplacedLeaf) ProtoMessage() {}
 
 func (x *ReplacedLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +652,7 @@ func (x *ReplacedLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedLeaf.ProtoReflect.Descriptor instead.
 func (*ReplacedLeaf) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplacedLeaf) GetDeviceKey() []byte {
@@ -646,7 +717,7 @@ type ChainedEpoch struct {
 
 func (x *ChainedEpoch) Reset() {
 	*x = ChainedEpoch{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +729,7 @@ func (x *ChainedEpoch) String() string {
 func (*ChainedEpoch) ProtoMessage() {}
 
 func (x *ChainedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +742,7 @@ func (x *ChainedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainedEpoch.ProtoReflect.Descriptor instead.
 func (*ChainedEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChainedEpoch) GetPublicKey() []byte {
@@ -734,7 +805,7 @@ type SealedKey struct {
 
 func (x *SealedKey) Reset() {
 	*x = SealedKey{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +817,7 @@ func (x *SealedKey) String() string {
 func (*SealedKey) ProtoMessage() {}
 
 func (x *SealedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +830,7 @@ func (x *SealedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedKey.ProtoReflect.Descriptor instead.
 func (*SealedKey) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealedKey) GetDeviceKey() []byte {
@@ -790,7 +861,7 @@ type EpochTransfer struct {
 
 func (x *EpochTransfer) Reset() {
 	*x = EpochTransfer{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +873,7 @@ func (x *EpochTransfer) String() string {
 func (*EpochTransfer) ProtoMessage() {}
 
 func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +886,7 @@ func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochTransfer.ProtoReflect.Descriptor instead.
 func (*EpochTransfer) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
@@ -871,7 +942,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +954,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +967,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetStatus() uint32 {
@@ -1046,7 +1117,7 @@ type LastEpochs struct {
 
 func (x *LastEpochs) Reset() {
 	*x = LastEpochs{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1129,7 @@ func (x *LastEpochs) String() string {
 func (*LastEpochs) ProtoMessage() {}
 
 func (x *LastEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1142,7 @@ func (x *LastEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastEpochs.ProtoReflect.Descriptor instead.
 func (*LastEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LastEpochs) GetMessageKeys() map[uint64][]byte {
@@ -1116,7 +1187,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1199,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1212,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -1213,7 +1284,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1296,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1309,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryKey) GetEpoch() uint64 {
@@ -1275,7 +1346,7 @@ type RecoveryState struct {
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1358,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1371,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryState) GetKey() *RecoveryKey {
@@ -1336,7 +1407,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1419,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1432,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -1403,7 +1474,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1486,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1499,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -1511,7 +1582,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[13]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1594,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[13]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1607,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1574,7 +1645,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[14]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1657,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[14]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1670,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -1677,7 +1748,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[15]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1760,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[15]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1773,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -1760,7 +1831,7 @@ type LostTree struct {
 
 func (x *LostTree) Reset() {
 	*x = LostTree{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[16]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1843,7 @@ func (x *LostTree) String() string {
 func (*LostTree) ProtoMessage() {}
 
 func (x *LostTree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[16]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1856,7 @@ func (x *LostTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTree.ProtoReflect.Descriptor instead.
 func (*LostTree) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostTree) GetEpoch() uint64 {
@@ -1820,7 +1891,7 @@ type ReportedDevices struct {
 
 func (x *ReportedDevices) Reset() {
 	*x = ReportedDevices{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[17]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1903,7 @@ func (x *ReportedDevices) String() string {
 func (*ReportedDevices) ProtoMessage() {}
 
 func (x *ReportedDevices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[17]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1916,7 @@ func (x *ReportedDevices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedDevices.ProtoReflect.Descriptor instead.
 func (*ReportedDevices) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportedDevices) GetActiveKeys() [][]byte {
@@ -1873,7 +1944,7 @@ type DeviceChange struct {
 
 func (x *DeviceChange) Reset() {
 	*x = DeviceChange{}
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[18]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1956,7 @@ func (x *DeviceChange) String() string {
 func (*DeviceChange) ProtoMessage() {}
 
 func (x *DeviceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_storepb_store_proto_msgTypes[18]
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1969,7 @@ func (x *DeviceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceChange.ProtoReflect.Descriptor instead.
 func (*DeviceChange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeviceChange) GetKey() []byte {
@@ -1926,7 +1997,7 @@ var File_internal_engine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"#internal/engine/storepb/store.proto\x12\x13korvel.device.store\"\xe1\x12\n" +
+	"#internal/engine/storepb/store.proto\x12\x13korvel.device.store\"\xb2\x13\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1984,13 +2055,20 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\x13endorsed_escrow_key\x18M \x01(\fR\x11endorsedEscrowKey\x12(\n" +
 	"\x10needs_escrow_key\x18N \x01(\bR\x0eneedsEscrowKey\x126\n" +
 	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x12P\n" +
-	"\x10reported_devices\x18\xf0\x01 \x01(\v2$.korvel.device.store.ReportedDevicesR\x0freportedDevices\x1aC\n" +
+	"\x10reported_devices\x18\xf0\x01 \x01(\v2$.korvel.device.store.ReportedDevicesR\x0freportedDevices\x12O\n" +
+	"\x10seen_revocations\x18\xf1\x01 \x03(\v2#.korvel.device.store.SeenRevocationR\x0fseenRevocations\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
 	"\x12HeldTransfersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x12\x10\x13\"`\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x12\x10\x13\"r\n" +
+	"\x0eSeenRevocation\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x1f\n" +
+	"\vis_reported\x18\x02 \x01(\bR\n" +
+	"isReported\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"`\n" +
 	"\n" +
 	"CatchUpKey\x12\x1d\n" +
 	"\n" +
@@ -2150,60 +2228,62 @@ func file_internal_engine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_engine_storepb_store_proto_rawDescData
 }
 
-var file_internal_engine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_engine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_engine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
-	(*CatchUpKey)(nil),       // 1: korvel.device.store.CatchUpKey
-	(*ReplacedLeaf)(nil),     // 2: korvel.device.store.ReplacedLeaf
-	(*ChainedEpoch)(nil),     // 3: korvel.device.store.ChainedEpoch
-	(*SealedKey)(nil),        // 4: korvel.device.store.SealedKey
-	(*EpochTransfer)(nil),    // 5: korvel.device.store.EpochTransfer
-	(*Progress)(nil),         // 6: korvel.device.store.Progress
-	(*LastEpochs)(nil),       // 7: korvel.device.store.LastEpochs
-	(*GroupState)(nil),       // 8: korvel.device.store.GroupState
-	(*RecoveryKey)(nil),      // 9: korvel.device.store.RecoveryKey
-	(*RecoveryState)(nil),    // 10: korvel.device.store.RecoveryState
-	(*SentMessage)(nil),      // 11: korvel.device.store.SentMessage
-	(*Event)(nil),            // 12: korvel.device.store.Event
-	(*MemberChange)(nil),     // 13: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 14: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 15: korvel.device.store.IdempotentSend
-	(*LostTree)(nil),         // 16: korvel.device.store.LostTree
-	(*ReportedDevices)(nil),  // 17: korvel.device.store.ReportedDevices
-	(*DeviceChange)(nil),     // 18: korvel.device.store.DeviceChange
-	nil,                      // 19: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 20: korvel.device.store.Account.HeldTransfersEntry
-	nil,                      // 21: korvel.device.store.LastEpochs.MessageKeysEntry
-	nil,                      // 22: korvel.device.store.LastEpochs.GroupContextsEntry
-	nil,                      // 23: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*SeenRevocation)(nil),   // 1: korvel.device.store.SeenRevocation
+	(*CatchUpKey)(nil),       // 2: korvel.device.store.CatchUpKey
+	(*ReplacedLeaf)(nil),     // 3: korvel.device.store.ReplacedLeaf
+	(*ChainedEpoch)(nil),     // 4: korvel.device.store.ChainedEpoch
+	(*SealedKey)(nil),        // 5: korvel.device.store.SealedKey
+	(*EpochTransfer)(nil),    // 6: korvel.device.store.EpochTransfer
+	(*Progress)(nil),         // 7: korvel.device.store.Progress
+	(*LastEpochs)(nil),       // 8: korvel.device.store.LastEpochs
+	(*GroupState)(nil),       // 9: korvel.device.store.GroupState
+	(*RecoveryKey)(nil),      // 10: korvel.device.store.RecoveryKey
+	(*RecoveryState)(nil),    // 11: korvel.device.store.RecoveryState
+	(*SentMessage)(nil),      // 12: korvel.device.store.SentMessage
+	(*Event)(nil),            // 13: korvel.device.store.Event
+	(*MemberChange)(nil),     // 14: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 15: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 16: korvel.device.store.IdempotentSend
+	(*LostTree)(nil),         // 17: korvel.device.store.LostTree
+	(*ReportedDevices)(nil),  // 18: korvel.device.store.ReportedDevices
+	(*DeviceChange)(nil),     // 19: korvel.device.store.DeviceChange
+	nil,                      // 20: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 21: korvel.device.store.Account.HeldTransfersEntry
+	nil,                      // 22: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 23: korvel.device.store.LastEpochs.GroupContextsEntry
+	nil,                      // 24: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_engine_storepb_store_proto_depIdxs = []int32{
-	19, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
-	2,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	3,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	1,  // 3: korvel.device.store.Account.catch_up_keys:type_name -> korvel.device.store.CatchUpKey
-	20, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
-	17, // 5: korvel.device.store.Account.reported_devices:type_name -> korvel.device.store.ReportedDevices
-	4,  // 6: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
-	2,  // 7: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	2,  // 8: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	3,  // 9: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	21, // 10: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	11, // 11: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	22, // 12: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
-	11, // 13: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	6,  // 14: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
-	9,  // 15: korvel.device.store.GroupState.recovery_key:type_name -> korvel.device.store.RecoveryKey
-	9,  // 16: korvel.device.store.RecoveryState.key:type_name -> korvel.device.store.RecoveryKey
-	13, // 17: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	18, // 18: korvel.device.store.Event.device:type_name -> korvel.device.store.DeviceChange
-	23, // 19: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	9,  // 20: korvel.device.store.TransferredGroup.recovery_key:type_name -> korvel.device.store.RecoveryKey
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	3,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	4,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	2,  // 3: korvel.device.store.Account.catch_up_keys:type_name -> korvel.device.store.CatchUpKey
+	21, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
+	18, // 5: korvel.device.store.Account.reported_devices:type_name -> korvel.device.store.ReportedDevices
+	1,  // 6: korvel.device.store.Account.seen_revocations:type_name -> korvel.device.store.SeenRevocation
+	5,  // 7: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
+	3,  // 8: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	3,  // 9: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	4,  // 10: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	22, // 11: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	12, // 12: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	23, // 13: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	12, // 14: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	7,  // 15: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
+	10, // 16: korvel.device.store.GroupState.recovery_key:type_name -> korvel.device.store.RecoveryKey
+	10, // 17: korvel.device.store.RecoveryState.key:type_name -> korvel.device.store.RecoveryKey
+	14, // 18: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	19, // 19: korvel.device.store.Event.device:type_name -> korvel.device.store.DeviceChange
+	24, // 20: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	10, // 21: korvel.device.store.TransferredGroup.recovery_key:type_name -> korvel.device.store.RecoveryKey
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_storepb_store_proto_init() }
@@ -2211,14 +2291,14 @@ func file_internal_engine_storepb_store_proto_init() {
 	if File_internal_engine_storepb_store_proto != nil {
 		return
 	}
-	file_internal_engine_storepb_store_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_engine_storepb_store_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_storepb_store_proto_rawDesc), len(file_internal_engine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

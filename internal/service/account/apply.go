@@ -74,8 +74,8 @@ type transaction struct {
 	rollbackStart *uint64
 	// hasOutdatedSealedEpochs is set if checkSealedKeys has refused the command's inner commit.
 	hasOutdatedSealedEpochs bool
-	// isReplay is set for a command from the ledger.
-	isReplay bool
+	// replayed is the entry of a command from the ledger.
+	replayed *accountpb.Replay
 	// auditEntries are those that the command has appended.
 	auditEntries []*korvelv1.AuditEntry
 	// unboundSignIn is the command's sign-in if it matches the account only by name, which may have a new holder.

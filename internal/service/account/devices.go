@@ -147,7 +147,7 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
 			"the account %q belongs to another organization than %q", e.user, command.Organization)
 	}
-	count := e.RevocationCount + uint64(len(e.ActiveKeys))
+	count := addRevocations(e.RevocationCount, e.getMinRevocationCount(), len(e.ActiveKeys))
 	err := cmp.Or(e.authorizeEnrolment(command.SignInRevocationCount), e.checkTransition(command.Creation, count, [][]byte{key}))
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -27,20 +28,25 @@ type InnerSnapshot struct {
 	account *accountpb.Account
 	group   *accountpb.InnerGroup
 	// devices holds the active and the linking devices by their keys.
-	devices     map[string]*accountpb.DeviceRow
-	incarnation uint64
+	devices    map[string]*accountpb.DeviceRow
+	shardState *accountpb.ShardState
+	isClone    bool
 }
 
 // ReadInnerSnapshot copies what admission needs, so that it can run without a lock.
 func ReadInnerSnapshot(reader shard.Reader, caller *servicepb.Caller) *InnerSnapshot {
 	snapshot := &InnerSnapshot{
 		caller, GetAccount(reader, caller.User), GetInnerGroup(reader, caller.User), map[string]*accountpb.DeviceRow{},
-		GetShardState(reader).Incarnation,
+		GetShardState(reader), ledger.IsClone(reader),
 	}
 	for _, key := range slices.Concat(snapshot.account.GetActiveKeys(), snapshot.account.GetLinkingKeys()) {
 		snapshot.devices[string(key)] = getDevice(reader, caller.User, key)
 	}
 	return snapshot
+}
+
+func (s *InnerSnapshot) predictRevocationCount(revokedCount int) uint64 {
+	return addRevocations(s.account.GetRevocationCount(), s.shardState.MinRevocationCount, revokedCount)
 }
 
 // CheckOrganization validates the organization of a sign-in that would create the caller's account.
@@ -89,7 +95,7 @@ func (a *Admitter) AdmitEnrol(snapshot *InnerSnapshot, request *korvelv1.EnrolRe
 	if snapshot.account != nil {
 		creation.CredentialEpoch += recoveryEpochGap
 	}
-	creation.RevocationCount += uint64(len(snapshot.account.GetActiveKeys()))
+	creation.RevocationCount = snapshot.predictRevocationCount(len(snapshot.account.GetActiveKeys()))
 	command := &accountpb.Enrol{
 		SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceName: request.DeviceName,
 		Recover: request.Recover, Creation: creation,
@@ -155,7 +161,7 @@ func (a *Admitter) AdmitInnerCommit(
 		return nil, err
 	}
 	if containsKey(snapshot.account.ActiveKeys, revokedKey) || containsKey(snapshot.account.LinkingKeys, revokedKey) {
-		transition.RevocationCount++
+		transition.RevocationCount = snapshot.predictRevocationCount(1)
 	}
 	activeKeys := excludeKey(snapshot.account.ActiveKeys, revokedKey)
 	if err := cmp.Or(snapshot.checkSummary(summary, activeKeys), snapshot.attachLink(transition, summary, request)); err != nil {
@@ -252,9 +258,12 @@ func (s *InnerSnapshot) buildTransition(public *mls.PublicGroup, body, groupInfo
 		return nil, newInvalidError("tree: %v", err)
 	}
 	transition := &accountpb.InnerTransition{
-		CredentialEpoch: max(s.account.GetCredentialEpoch(), korvelv1.ComputeIncarnationStart(s.incarnation)) + 1,
+		CredentialEpoch: max(s.account.GetCredentialEpoch(), korvelv1.ComputeIncarnationStart(s.shardState.Incarnation)) + 1,
 		RevocationCount: s.account.GetRevocationCount(), Body: body,
 		Group: &accountpb.InnerGroup{PublicState: public.MarshalState(), TreeSnapshot: treeSnapshot, GroupInfo: groupInfo},
+	}
+	if s.isClone {
+		transition.CredentialEpoch |= korvelv1.CloneEpochFlag
 	}
 	err = public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
 		transition.LeafKeys = append(transition.LeafKeys, leaf.SignatureKey)

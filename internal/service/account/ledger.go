@@ -59,7 +59,7 @@ func selectLedgerCommand(command *accountpb.Command) *accountpb.Command {
 // recordInLedger follows the application of command.
 func (t *transaction) recordInLedger(command *accountpb.Command) {
 	selected := selectLedgerCommand(command)
-	if t.isReplay || selected == nil {
+	if t.replayed != nil || selected == nil {
 		return
 	}
 	if t.hasOutdatedSealedEpochs { // A replay has no sealed epochs, and would accept that commit. selected is a copy.
@@ -80,7 +80,7 @@ func (t *transaction) recordAuditInLedger(command *accountpb.Command) {
 		return
 	}
 	// Until the replay has ended, a new entry would take the index of a lost one.
-	if t.isReplay || command.GetReplay() != nil || command.GetRestore().GetKind() == servicepb.RestoreStep_BEGIN {
+	if t.replayed != nil || command.GetReplay() != nil || command.GetRestore().GetKind() == servicepb.RestoreStep_BEGIN {
 		return
 	}
 	for _, entry := range t.auditEntries {
@@ -101,7 +101,7 @@ func (e *editor) appendToLedger(command *accountpb.Command) {
 	if e.CredentialEpoch == 0 { // No command of the ledger creates the account.
 		outcome.Organization = e.Organization
 	}
-	e.appendReplay(&accountpb.Replay{User: e.user, Command: command, Outcome: outcome})
+	e.appendReplay(&accountpb.Replay{User: e.user, Command: command, Outcome: outcome, MinRevocationCount: e.getMinRevocationCount()})
 }
 
 // replayEntry repeats a command of the ledger. If the result differs from the recorded one in who has
@@ -114,7 +114,7 @@ func (t *transaction) replayEntry(entry *accountpb.Replay) {
 	if command := entry.Command; command != nil {
 		replay := &transaction{
 			store: selectReplayStore(t.store, command), unixMs: command.UnixMs, caller: command.Caller,
-			editors: map[string]*editor{}, isReplay: true,
+			editors: map[string]*editor{}, replayed: entry,
 		}
 		if command.GetRequestLink() != nil {
 			replay.editAccount(entry.User).cancelOtherLinkRequests(entry.Outcome.LinkingKeys)

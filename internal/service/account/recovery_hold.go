@@ -100,7 +100,7 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 			organization = e.caller.Organization
 		}
 	}
-	if err == nil && command.IsListed && !e.isReplay {
+	if err == nil && command.IsListed && e.replayed == nil {
 		err = e.checkListedApproval(command.KeyFingerprint)
 	}
 	if err != nil {
@@ -116,7 +116,7 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 		}
 		isRepeated = bytes.Equal(approval.KeyFingerprint, command.KeyFingerprint)
 		previousUnixMs := cmp.Or(approval.RequestedUnixMs, approval.ExpiryUnixMs-recoveryApprovalLifetime.Milliseconds())
-		if requestedUnixMs == 0 || requestedUnixMs >= previousUnixMs || e.isReplay {
+		if requestedUnixMs == 0 || requestedUnixMs >= previousUnixMs || e.replayed != nil {
 			continue
 		} else if !isRepeated {
 			return newInvalidError("another code of user %q was approved %d ms after this request: check this computer's clock, and approve again",
@@ -203,11 +203,11 @@ func (e *editor) authorizeEnrolment(signInCount uint64) error {
 		return nil
 	case len(approvals) > 0:
 		return e.checkLinkQuota(len(e.ActiveKeys))
-	case e.unboundSignIn != nil && !e.isReplay:
+	case e.unboundSignIn != nil && e.replayed == nil:
 		return korvelv1.Errorf(korvelv1.Error_APPROVAL_REQUIRED,
 			"the account %q is not bound to this sign-in, so a recovery needs the approval of an active device or the help desk",
 			e.user)
-	case e.isRecoveryHeld() && !e.isReplay: // The ledger has only accepted recoveries, and not the retention clock.
+	case e.isRecoveryHeld() && e.replayed == nil: // The ledger has only accepted recoveries, and not the retention clock.
 		return korvelv1.Errorf(korvelv1.Error_APPROVAL_REQUIRED,
 			"a device of user %q was reported as lost, so until %s a recovery needs the approval of an active device or the help desk",
 			e.user, time.UnixMilli(estimateHoldEnd(e.store, e.Account, e.unixMs)).UTC().Format(time.RFC3339))

@@ -64,6 +64,9 @@ func (t *transaction) beginIncarnation(step *servicepb.RestoreStep) {
 		return
 	}
 	state.Incarnation, t.result.IsNewIncarnation = step.Incarnation, true
+	if t.store.GetCommandVersion() >= shard.Version4 {
+		state.MinRevocationCount = korvelv1.ComputeIncarnationStart(step.Incarnation)
+	}
 	if step.IsRolledBack {
 		// A gateway may have a cursor of the lost history. The jump makes it end its sessions.
 		t.confirmLeases(&accountpb.ConfirmLeases{Cursor: state.LeaseCursor})

@@ -72,13 +72,28 @@ func (e *editor) revokeDevice(command *accountpb.Revoke) error {
 	return nil
 }
 
+// addRevocations returns an account's count after revokedCount more revocations. minCount is that of the ShardState.
+func addRevocations(count, minCount uint64, revokedCount int) uint64 {
+	if revokedCount == 0 {
+		return count
+	}
+	return max(count, minCount) + uint64(revokedCount)
+}
+
+func (t *transaction) getMinRevocationCount() uint64 {
+	if t.replayed != nil {
+		return t.replayed.MinRevocationCount
+	}
+	return GetShardState(t.store).MinRevocationCount
+}
+
 // recordRevocation is step 1 of a revocation.
 func (e *editor) recordRevocation(row *accountpb.DeviceRow) {
 	key := row.Device.Key
 	if e.formatVersion >= firstHoldFormatVersion {
 		e.RecoveryHoldEndClockMs = getHoldEnd(e.Account) // The new status must not count as that of an earlier release.
 	}
-	e.RevocationCount++
+	e.RevocationCount = addRevocations(e.RevocationCount, e.getMinRevocationCount(), 1)
 	if e.awaitsFormerGroups && e.FirstUnnotifiedCount == 0 && (e.MembershipVersion > 0 || len(e.Intents) > 0) {
 		e.FirstUnnotifiedCount = e.RevocationCount
 	}

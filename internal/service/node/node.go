@@ -261,9 +261,9 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	if n.config.GatewayOnly {
 		return nil
 	}
-	publisher, policy := &push.Publisher{}, n.config.Service
+	publisher, policy, verifier := &push.Publisher{}, n.config.Service, credentialVerifier{&n.secrets, n.isClone}
 	accounts := accountservice.Config{
-		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,
+		Issuer: &n.secrets, KeySet: verifier, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
@@ -275,7 +275,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	groups := groupservice.Config{
 		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
 		SelectOfflineGroups: publisher.SelectOfflineGroups,
-		IssuerKeys:          &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		IssuerKeys:          verifier, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SignVoucher: n.secrets.SignVoucher, RequestIssuerKeys: n.requestIssuerPoll,
 		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
 		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,

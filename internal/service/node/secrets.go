@@ -142,11 +142,6 @@ func (s *secretStore) SignErasureNotice(user string, device credential.DeviceID)
 	return s.Load().issuer.SignErasureNotice(user, device)
 }
 
-// VerifyLeaf checks a leaf's credential against the currently trusted issuer keys.
-func (s *secretStore) VerifyLeaf(identity, signatureKey []byte) (*credential.Credential, error) {
-	return s.Load().keySet.VerifyLeaf(identity, signatureKey)
-}
-
 func (s *secretStore) buildHello() *korvelv1.Hello {
 	keys := s.Load().keys
 	hello := &korvelv1.Hello{ExternalSenders: group.EncodeExternalSenders(keys.List.SenderKey), IssuerList: keys.SignedList}

@@ -36,6 +36,9 @@ type ShardState struct {
 	// The incarnation of the cluster's latest restore, and of the latest that rolled this shard back.
 	Incarnation         uint64 `protobuf:"varint,14,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RollbackIncarnation uint64 `protobuf:"varint,15,opt,name=rollback_incarnation,json=rollbackIncarnation,proto3" json:"rollback_incarnation,omitempty"`
+	// A revocation raises an account's count above this. Each restore sets it to the start of its incarnation, so no
+	// credential of a lost history has the count of a later revocation (I2).
+	MinRevocationCount uint64 `protobuf:"varint,16,opt,name=min_revocation_count,json=minRevocationCount,proto3" json:"min_revocation_count,omitempty"`
 	// The name index covers all accounts, or at least those of the users below index_cursor.
 	IsIndexed   bool   `protobuf:"varint,42,opt,name=is_indexed,json=isIndexed,proto3" json:"is_indexed,omitempty"`
 	IndexCursor []byte `protobuf:"bytes,43,opt,name=index_cursor,json=indexCursor,proto3" json:"index_cursor,omitempty"`
@@ -116,6 +119,13 @@ func (x *ShardState) GetIncarnation() uint64 {
 func (x *ShardState) GetRollbackIncarnation() uint64 {
 	if x != nil {
 		return x.RollbackIncarnation
+	}
+	return 0
+}
+
+func (x *ShardState) GetMinRevocationCount() uint64 {
+	if x != nil {
+		return x.MinRevocationCount
 	}
 	return 0
 }
@@ -3438,6 +3448,8 @@ type Replay struct {
 	Command *Command `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// Only the fields that decide who has access.
 	Outcome *Account `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// That of the ShardState when the command was first applied.
+	MinRevocationCount uint64 `protobuf:"varint,4,opt,name=min_revocation_count,json=minRevocationCount,proto3" json:"min_revocation_count,omitempty"`
 	// Set instead of command and outcome: an entry that a command outside the ledger has appended.
 	AuditEntry    *v1.AuditEntry `protobuf:"bytes,50,opt,name=audit_entry,json=auditEntry,proto3" json:"audit_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3493,6 +3505,13 @@ func (x *Replay) GetOutcome() *Account {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *Replay) GetMinRevocationCount() uint64 {
+	if x != nil {
+		return x.MinRevocationCount
+	}
+	return 0
 }
 
 func (x *Replay) GetAuditEntry() *v1.AuditEntry {
@@ -3663,7 +3682,7 @@ var File_internal_service_account_accountpb_account_proto protoreflect.FileDescr
 
 const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/account/accountpb/account.proto\x12\x0ekorvel.account\x1a,internal/service/account/accountpb/job.proto\x1a*internal/service/servicepb/directory.proto\x1a&internal/service/servicepb/quota.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xc3\x03\n" +
+	"0internal/service/account/accountpb/account.proto\x12\x0ekorvel.account\x1a,internal/service/account/accountpb/job.proto\x1a*internal/service/servicepb/directory.proto\x1a&internal/service/servicepb/quota.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xf5\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -3672,7 +3691,8 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\vaudit_count\x18\x04 \x01(\x04R\n" +
 	"auditCount\x12 \n" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
-	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\x12\x1d\n" +
+	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\x120\n" +
+	"\x14min_revocation_count\x18\x10 \x01(\x04R\x12minRevocationCount\x12\x1d\n" +
 	"\n" +
 	"is_indexed\x18* \x01(\bR\tisIndexed\x12!\n" +
 	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12*\n" +
@@ -3966,11 +3986,12 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"ExpireRows\x12,\n" +
 	"\x12retention_clock_ms\x18\x01 \x01(\x03R\x10retentionClockMs\"\x0f\n" +
-	"\rIndexAccounts\"\xba\x01\n" +
+	"\rIndexAccounts\"\xec\x01\n" +
 	"\x06Replay\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.korvel.account.CommandR\acommand\x121\n" +
-	"\aoutcome\x18\x03 \x01(\v2\x17.korvel.account.AccountR\aoutcome\x126\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x17.korvel.account.AccountR\aoutcome\x120\n" +
+	"\x14min_revocation_count\x18\x04 \x01(\x04R\x12minRevocationCount\x126\n" +
 	"\vaudit_entry\x182 \x01(\v2\x15.korvel.v1.AuditEntryR\n" +
 	"auditEntry\"N\n" +
 	"\x12SubjectReservation\x12\x12\n" +

@@ -32,6 +32,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.AuditCount = m.AuditCount
 	r.Incarnation = m.Incarnation
 	r.RollbackIncarnation = m.RollbackIncarnation
+	r.MinRevocationCount = m.MinRevocationCount
 	r.IsIndexed = m.IsIndexed
 	r.IsLegacyIndexed = m.IsLegacyIndexed
 	r.RetentionClockMs = m.RetentionClockMs
@@ -1627,6 +1628,7 @@ func (m *Replay) CloneVT() *Replay {
 	r.User = m.User
 	r.Command = m.Command.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
+	r.MinRevocationCount = m.MinRevocationCount
 	if rhs := m.AuditEntry; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AuditEntry }); ok {
 			r.AuditEntry = vtpb.CloneVT()
@@ -1741,6 +1743,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.MinRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRevocationCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RollbackIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RollbackIncarnation))
@@ -5475,6 +5484,11 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.MinRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRevocationCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Outcome != nil {
 		size, err := m.Outcome.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5573,6 +5587,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.RollbackIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RollbackIncarnation))
+	}
+	if m.MinRevocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRevocationCount))
 	}
 	if m.IsLegacyIndexed {
 		n += 3
@@ -7258,6 +7275,9 @@ func (m *Replay) SizeVT() (n int) {
 		l = m.Outcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinRevocationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRevocationCount))
+	}
 	if m.AuditEntry != nil {
 		if size, ok := interface{}(m.AuditEntry).(interface {
 			SizeVT() int
@@ -7428,6 +7448,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RollbackIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRevocationCount", wireType)
+			}
+			m.MinRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRevocationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15976,6 +16015,25 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRevocationCount", wireType)
+			}
+			m.MinRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AuditEntry", wireType)
