@@ -155,6 +155,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [old-disks](old-disks.md): A replica shows that its disk is current before it votes.
 - [damaged-files](damaged-files.md): Damaged files and full disks.
 - [restore](restore.md): No restore reverses a revocation, and devices converge after one.
+- [foreign-credentials](foreign-credentials.md): No credential from a lost history or a clone survives a revocation.
 - [ledger-damage](ledger-damage.md): Damage and write errors in a ledger directory.
 - [history-receipts](history-receipts.md): Devices' receipts reveal a rollback that includes the ledgers.
 - [log-receipts](log-receipts.md): A receipt names the exact index of each record.

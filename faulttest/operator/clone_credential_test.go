@@ -16,7 +16,7 @@ import (
 func (c *cluster) startClone() []string {
 	profile := harness.ReadFile(c.t, c.buildPath("profile.json"))
 	clone := c.addNode()
-	c.addNode() // Its configuration serves the operator's commands.
+	c.addNode()                                                  // Its configuration serves the operator's commands.
 	harness.WriteFile(c.t, c.buildPath("profile.json"), profile) // The help desk uses only production.
 	c.retireNodes(nil, []int{1, 2, 3})
 	c.waitForBackup()

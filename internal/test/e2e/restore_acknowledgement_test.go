@@ -209,3 +209,22 @@ func TestReporterRefreshesBehindItsOwnPendingCalls(t *testing.T) {
 		return status.Enforced && int(status.RefreshedCount) == len(s.groups)
 	})
 }
+
+func TestLedgerReplaysARevocationFromAfterAnEarlierRestore(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createBackup()()
+	s.resumeShards(restore.Options{})
+	rollBack := s.createBackup()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	original, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
+	s.requireNoError(err)
+	rollBack()
+	s.resumeShards(restore.Options{})
+	replayed, err := phone.GetRevocation(s.ctx, s.laptop.ID())
+	s.requireNoError(err)
+	if korvelv1.GetIncarnation(original.RevocationCount) == 0 || replayed.RevocationCount != original.RevocationCount {
+		t.Errorf("revocation_count is %d and, after the replay, %d; expected one value in the first restore's incarnation",
+			original.RevocationCount, replayed.RevocationCount)
+	}
+}

@@ -1,0 +1,35 @@
+# Credentials from a lost history or a clone
+
+## The problem
+An independent model tester found, on real processes, that a revocation could read as done and sealed while the thief still decrypted new messages.
+A leaf is stale if its credential's revocation count is below the account's (I2), and only joins compared a credential with the account. A thief could therefore install any credential that the issuer key had signed:
+
+| Source | Effect |
+|---|---|
+| A revocation that a recovery has lost, since the archive lacked it | The next revocation had the same count, so the leaf looked refreshed |
+| A revocation in a clone | The same, with no fault at all |
+| Any inner commit in a clone | Its credential epoch was above production's, so I3 refused every refresh |
+
+The reused count also hid the loss from a sibling, which compared only counts. We had moved every other counter into the new incarnation, and had left this one because raising it at the restore makes every leaf stale.
+
+## Options
+| Option | Verdict |
+|---|---|
+| The group asks the account about each new credential | A call to another shard in each of 3,000 refreshes, and a commit would need that shard |
+| The account revokes all devices when a group reports a count above its own | A commit just before the revocation is reported after it, with an equal count. It also lets a thief revoke the siblings |
+| Raise every count at the restore | Every group of every user needs a refresh |
+| **Raise the count at the first revocation after the restore** | Chosen. It costs nothing: that revocation makes every leaf stale anyway |
+| A separate issuer key for a clone | The copied stores that test the clone would not trust it |
+| A group refuses incarnations that it has not seen | A shard that a recovery skips may not know the incarnation, and a wrong refusal blocks a refresh |
+| **A clone sets one bit of the credential epoch, which production refuses** | Chosen. It needs no state. An honest epoch reaches that bit after 524,288 recoveries of one account |
+
+The ledger entry records the minimum that was in force, because a replay runs in a later incarnation and must give the same count.
+A device stores its 32 latest revocations and lists the devices once after a restore. We first meant to compare its count with that of the restore's record,
+but a device would then stop although the help desk had repeated the revocation, and a thief can push that record out of the log.
+
+## What remains
+The count is raised only by a restore at cluster version 4, and a trial restore of 0.3.0 marked nothing. A credential from before the upgrade can still do this harm.
+
+## Tests
+`TestFaultCredentialOfALostRevocationSurvivesTheNextOne`, `TestFaultCredentialOfACloneSurvivesARevocation`, `TestFaultCredentialOfACloneBlocksTheRefresh`,
+`TestFaultNextRevocationHidesALostOneFromASibling` and `TestFaultRestartHidesALostReport` failed before the change, with passing controls. `TestLedgerReplaysARevocationFromAfterAnEarlierRestore` covers the replay.
