@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -158,6 +159,25 @@ func TestRevocationOfTheRequesterCancelsAnErasure(t *testing.T) {
 	h.requireLockoutWithoutErasure(tablet)
 	h.requireNoError(phone.RequestErasure(h.ctx, tablet.ID()))
 	h.requireErasureState(phone, tablet, korvelv1.Erasure_PENDING)
+}
+
+func TestErasureStaysPendingWhileAnyRequesterIsActive(t *testing.T) {
+	for _, revokedIndex := range []int{0, 1} {
+		t.Run(fmt.Sprint("requester ", revokedIndex), func(t *testing.T) {
+			h := newHarness(t)
+			desktop := h.enrolUser()
+			laptop, requesters := h.linkDevice(desktop), []*fixture.Device{h.linkDevice(desktop), h.linkDevice(desktop)}
+			h.requireNoError(laptop.Close())
+			h.requireSuccess(desktop.Revoke(h.ctx, laptop.ID()))
+			for _, requester := range requesters {
+				h.requireNoError(requester.RequestErasure(h.ctx, laptop.ID()))
+			}
+			h.requireSuccess(desktop.Revoke(h.ctx, requesters[revokedIndex].ID()))
+			h.requireErasureState(desktop, laptop, korvelv1.Erasure_PENDING)
+			h.requireSuccess(desktop.Revoke(h.ctx, requesters[1-revokedIndex].ID()))
+			h.requireErasureState(desktop, laptop, korvelv1.Erasure_CANCELLED)
+		})
+	}
 }
 
 func TestRecoveryNeitherErasesNorPermitsAnErasure(t *testing.T) {

@@ -4,7 +4,7 @@
 // The notice is the issuer's signature of the user and the device key. These rules cover the attacks:
 //
 //   - A thief erases a sibling: the target must be revoked, and the request needs a sign-in for that device, after its
-//     revocation. The requester's own revocation cancels an unconfirmed request.
+//     revocation. The revocation of all its requesters cancels an unconfirmed request.
 //   - Whoever has the user's sign-in recovers the account, and erases the owner's devices: a device that stems from an
 //     unapproved recovery cannot erase earlier ones.
 //   - A gateway forges or redirects a notice: the device verifies it for its own key, with an active or upcoming issuer

@@ -1,10 +1,12 @@
 package account
 
 import (
+	"bytes"
 	"slices"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account/accountpb"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -18,10 +20,23 @@ func computeErasureState(account *accountpb.Account, erasure *korvelv1.Erasure) 
 		return korvelv1.Erasure_UNSPECIFIED
 	case erasure.ConfirmedUnixMs != 0:
 		return korvelv1.Erasure_CONFIRMED
-	case len(erasure.RequestedBy) > 0 && !containsKey(account.ActiveKeys, erasure.RequestedBy):
+	case len(erasure.RequestedBy) > 0 && len(listActiveRequesters(account, erasure)) == 0:
 		return korvelv1.Erasure_CANCELLED
 	}
 	return korvelv1.Erasure_PENDING
+}
+
+func listActiveRequesters(account *accountpb.Account, erasure *korvelv1.Erasure) [][]byte {
+	keys := append(slices.Clone(erasure.GetEarlierRequesters()), erasure.GetRequestedBy())
+	return slices.DeleteFunc(keys, func(key []byte) bool { return !containsKey(account.ActiveKeys, key) })
+}
+
+// HasRequestedErasure reports whether a request of caller for deviceKey would add nothing: the erasure is confirmed, or
+// is pending for as long as caller is active. The help desk's is never cancelled.
+func HasRequestedErasure(reader shard.Reader, caller *servicepb.Caller, deviceKey []byte) bool {
+	erasure := getDevice(reader, caller.User, deviceKey).GetDevice().GetErasure()
+	return erasure != nil && (erasure.ConfirmedUnixMs != 0 || len(erasure.RequestedBy) == 0 ||
+		bytes.Equal(erasure.RequestedBy, caller.DeviceKey) || containsKey(erasure.EarlierRequesters, caller.DeviceKey))
 }
 
 func fillErasureStates(reader shard.Reader, user string, devices []*korvelv1.Device) {
@@ -57,14 +72,12 @@ func (e *editor) requestErasure(command *accountpb.RequestErasure) error {
 		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
 			"this device stems from a recovery that nobody approved, so only the help desk can erase device %x", command.DeviceKey)
 	}
-	// The help desk takes over a device's pending request, so that no later revocation cancels it.
-	erasure := row.Device.Erasure
-	state := computeErasureState(e.Account, erasure)
-	isTakeover := e.caller.Administrator != "" && len(erasure.GetRequestedBy()) > 0
-	if state == korvelv1.Erasure_CONFIRMED || state == korvelv1.Erasure_PENDING && !isTakeover {
+	if HasRequestedErasure(e.store, e.caller, command.DeviceKey) {
 		return nil
 	}
-	row.Device.Erasure = &korvelv1.Erasure{RequestedBy: e.caller.DeviceKey, RequestedUnixMs: e.unixMs}
+	row.Device.Erasure = &korvelv1.Erasure{
+		RequestedBy: e.caller.DeviceKey, RequestedUnixMs: e.unixMs, EarlierRequesters: listActiveRequesters(e.Account, row.Device.Erasure),
+	}
 	e.saveErasure(row, korvelv1.AuditEntry_ERASURE_REQUESTED)
 	return nil
 }

@@ -153,7 +153,7 @@ const (
 	Erasure_PENDING     Erasure_State = 1
 	// The device key has signed that the store is erased. Whoever has copied that key can do so too.
 	Erasure_CONFIRMED Erasure_State = 2
-	// The requesting device was revoked before the confirmation.
+	// Each requesting device was revoked before the confirmation.
 	Erasure_CANCELLED Erasure_State = 3
 )
 
@@ -752,12 +752,14 @@ func (x *Device) GetErasure() *Erasure {
 type Erasure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State Erasure_State          `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Erasure_State" json:"state,omitempty"`
-	// The requesting device. Empty for the help desk.
+	// The latest requesting device. Empty for the help desk.
 	RequestedBy     []byte `protobuf:"bytes,2,opt,name=requested_by,json=requestedBy,proto3" json:"requested_by,omitempty"`
 	RequestedUnixMs int64  `protobuf:"varint,3,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
 	ConfirmedUnixMs int64  `protobuf:"varint,4,opt,name=confirmed_unix_ms,json=confirmedUnixMs,proto3" json:"confirmed_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The earlier requesting devices that were still active at the latest request.
+	EarlierRequesters [][]byte `protobuf:"bytes,5,rep,name=earlier_requesters,json=earlierRequesters,proto3" json:"earlier_requesters,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Erasure) Reset() {
@@ -816,6 +818,13 @@ func (x *Erasure) GetConfirmedUnixMs() int64 {
 		return x.ConfirmedUnixMs
 	}
 	return 0
+}
+
+func (x *Erasure) GetEarlierRequesters() [][]byte {
+	if x != nil {
+		return x.EarlierRequesters
+	}
+	return nil
 }
 
 // RequestErasureRequest has a revoked device delete its store at its next authentication. The reply to a device has no body.
@@ -3354,12 +3363,13 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x02\x12\v\n" +
 	"\aREVOKED\x10\x03B\x1c\n" +
-	"\x1a_unapproved_recovery_count\"\xf9\x01\n" +
+	"\x1a_unapproved_recovery_count\"\xa8\x02\n" +
 	"\aErasure\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvel.v1.Erasure.StateR\x05state\x12!\n" +
 	"\frequested_by\x18\x02 \x01(\fR\vrequestedBy\x12*\n" +
 	"\x11requested_unix_ms\x18\x03 \x01(\x03R\x0frequestedUnixMs\x12*\n" +
-	"\x11confirmed_unix_ms\x18\x04 \x01(\x03R\x0fconfirmedUnixMs\"C\n" +
+	"\x11confirmed_unix_ms\x18\x04 \x01(\x03R\x0fconfirmedUnixMs\x12-\n" +
+	"\x12earlier_requesters\x18\x05 \x03(\fR\x11earlierRequesters\"C\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\r\n" +

@@ -112,6 +112,15 @@ func (m *Erasure) CloneVT() *Erasure {
 		copy(tmpBytes, rhs)
 		r.RequestedBy = tmpBytes
 	}
+	if rhs := m.EarlierRequesters; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.EarlierRequesters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1303,6 +1312,15 @@ func (m *Erasure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierRequesters) > 0 {
+		for iNdEx := len(m.EarlierRequesters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierRequesters[iNdEx])
+			copy(dAtA[i:], m.EarlierRequesters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierRequesters[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.ConfirmedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUnixMs))
@@ -3674,6 +3692,12 @@ func (m *Erasure) SizeVT() (n int) {
 	if m.ConfirmedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUnixMs))
 	}
+	if len(m.EarlierRequesters) > 0 {
+		for _, b := range m.EarlierRequesters {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5305,6 +5329,38 @@ func (m *Erasure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierRequesters", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierRequesters = append(m.EarlierRequesters, make([]byte, postIndex-iNdEx))
+			copy(m.EarlierRequesters[len(m.EarlierRequesters)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,7 @@ func (c deviceCall) requestErasure(request *korvelv1.RequestErasureRequest) (*ko
 		if err != nil {
 			return &korvelv1.Response{}, c.ignoreIfApplied(err, func(reader shard.Reader) bool {
 				_, err := account.AuthorizeCaller(reader, c.caller)
-				return err == nil && isErasureOrdered(account.GetErasureState(reader, c.caller.User, request.DeviceKey))
+				return err == nil && account.HasRequestedErasure(reader, c.caller, request.DeviceKey)
 			})
 		}
 	}
