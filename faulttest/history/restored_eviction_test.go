@@ -3,6 +3,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -124,6 +125,7 @@ func checkEpochEndBeforeTheRebuild(t *testing.T) (hasTrigger bool) {
 	tablet := c.recoverUser("kofi")
 	for _, recovered := range []*client{tablet, c.recoverUser("ama")} {
 		recovered.waitForRejoin(id)
+		recovered.waitForArchivedKeyPackage()
 		recovered.stopInstance(false)
 	}
 	bob.openDevice()
@@ -147,6 +149,24 @@ func checkEpochEndBeforeTheRebuild(t *testing.T) (hasTrigger bool) {
 		harness.ExpectSuccess(t, "wait for the message "+text, tablet.waitForEvent(matchMessage(text)))
 	}
 	return true
+}
+
+// waitForArchivedKeyPackage returns once a restore would keep the user's last-resort KeyPackage. The reply to an upload
+// does not wait for the archive, but that to a later link request does.
+func (c *client) waitForArchivedKeyPackage() {
+	t := c.cluster.t
+	harness.RequireSuccess(t, "Sync", c.instance.Load().Sync(c.cluster.createContext()))
+	err := c.cluster.installClient(c.user, "unlinked", "link").startInstance(func(ctx context.Context, config device.Config) (*device.Device, error) {
+		link, err := device.BeginLink(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		link.Close()
+		return nil, device.ErrClosed
+	})
+	if !errors.Is(err, device.ErrClosed) {
+		t.Fatalf("BeginLink: %v", err)
+	}
 }
 
 // recoverUser returns the new device of user.
