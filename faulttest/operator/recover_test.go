@@ -133,8 +133,7 @@ func TestFaultReplacedClusterWithoutTheArchiveServesARevokedDevice(t *testing.T)
 			harness.RequireSuccess(t, "move the archive", os.Rename(archive, archive+"-moved"))
 			c.replaceConfigText(successor, regexp.QuoteMeta(archive), archive+"-moved")
 		}
-		c.startEmptyNodeAlone(successor)
-		c.requireCommand("recover", "--config", c.getConfigPath(successor))
+		c.recoverBesideProduction(successor)
 		s.phone.transport.Addresses = c.addresses[successor-1 : successor]
 		s.phone.openDevice()
 		s.revokeLaptop()
@@ -146,6 +145,21 @@ func TestFaultReplacedClusterWithoutTheArchiveServesARevokedDevice(t *testing.T)
 			t.Error("the replaced nodes serve the revoked device")
 		}
 	})
+}
+
+// recoverBesideProduction recovers the cluster on node id alone, while its other nodes may still run. If their background
+// work extends the backup after the load, recover must refuse, and the operator keeps the loaded state.
+func (c *cluster) recoverBesideProduction(id int) {
+	c.t.Helper()
+	logPattern := c.buildPath("config/archive/objects/backup/%016x/*/log/*/*/[^.]*", c.waitForClusterID(1))
+	earlierObjects, _ := filepath.Glob(logPattern) // The pattern is valid.
+	c.startEmptyNodeAlone(id)
+	output, err := c.runCommand("recover", "--config", c.getConfigPath(id))
+	if objects, _ := filepath.Glob(logPattern); len(objects) > len(earlierObjects) && strings.Contains(output, "another cluster has served") {
+		c.t.Log(output)
+		_, err = c.runCommand("recover", "--keep-disks", "--config", c.getConfigPath(id))
+	}
+	harness.RequireSuccess(c.t, "recover", err)
 }
 
 // startEmptyNodeAlone makes node id the only initial member of its configuration.
@@ -208,8 +222,7 @@ func TestFaultReturnToReplacedMachinesContinuesTheArchive(t *testing.T) {
 			if !keepsRunning {
 				c.stopAllNodes()
 			}
-			c.startEmptyNodeAlone(standby)
-			c.requireCommand("recover", "--config", c.getConfigPath(standby))
+			c.recoverBesideProduction(standby)
 			s.colleague.transport.Addresses = c.addresses[standby-1 : standby]
 			texts := append([]string{"first"}, s.colleague.openDevice().sendMessages(s.group, "on standby")...)
 			s.colleague.closeDevice()
