@@ -27,8 +27,13 @@ The ledger entry records the minimum that was in force, because a replay runs in
 A device stores its 32 latest revocations and lists the devices once after a restore. We first meant to compare its count with that of the restore's record,
 but a device would then stop although the help desk had repeated the revocation, and a thief can push that record out of the log.
 
+## Our first version's regressions
+A second tester found four within 15 minutes. Issuance read the ledger's `clone_id` and verification the topology, so production that was restored from a clone's backup refused its own credentials. Both now follow the ledger.
+The npm package and the console compared counts as doubles, and the simulator took a theft's index for its count. A repeated revocation had a higher count, so a sibling reported the device as linked and revoked again.
+
 ## What remains
 The count is raised only by a restore at cluster version 4, and a trial restore of 0.3.0 marked nothing. A credential from before the upgrade can still do this harm.
+A cluster that was restored from a clone's backup accepts the credentials of any clone.
 
 ## Tests
 `TestFaultCredentialOfALostRevocationSurvivesTheNextOne`, `TestFaultCredentialOfACloneSurvivesARevocation`, `TestFaultCredentialOfACloneBlocksTheRefresh`,

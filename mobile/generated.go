@@ -608,7 +608,7 @@ func convertDeviceInfo(source *binding.DeviceInfo) *DeviceInfo {
 		CreatedUnixMs:   source.CreatedUnixMs,
 		ApprovedUnixMs:  source.ApprovedUnixMs,
 		LastSeenUnixMs:  source.LastSeenUnixMs,
-		RevocationCount: source.RevocationCount,
+		RevocationCount: int64(source.RevocationCount),
 		Erasure:         convertErasure(source.Erasure),
 	}
 }

@@ -119,7 +119,7 @@ type DeviceInfo struct {
 	ApprovedBy                                    string
 	CreatedUnixMs, ApprovedUnixMs, LastSeenUnixMs int64
 	// Orders the revoked devices by their revocation.
-	RevocationCount int64
+	RevocationCount uint64
 	// Null unless its erasure was requested.
 	Erasure *Erasure
 }
@@ -145,7 +145,7 @@ func convertDevice(source *korvelv1.Device) *DeviceInfo {
 	return &DeviceInfo{
 		DeviceID: hex.EncodeToString(source.Key), Name: source.Name, State: convertEnumeration[DeviceState](source.State),
 		Connected: source.Connected, ApprovedBy: hex.EncodeToString(source.ApprovedBy), CreatedUnixMs: source.CreatedUnixMs,
-		ApprovedUnixMs: source.ApprovedUnixMs, LastSeenUnixMs: source.LastSeenUnixMs, RevocationCount: int64(source.RevocationCount),
+		ApprovedUnixMs: source.ApprovedUnixMs, LastSeenUnixMs: source.LastSeenUnixMs, RevocationCount: source.RevocationCount,
 		Erasure: convertErasure(source.Erasure),
 	}
 }

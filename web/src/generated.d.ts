@@ -145,7 +145,7 @@ export interface DeviceInfo {
   approvedUnixMs: number;
   lastSeenUnixMs: number;
   /** Orders the revoked devices by their revocation. */
-  revocationCount: number;
+  revocationCount: bigint;
   /** Null unless its erasure was requested. */
   erasure: Erasure | null;
 }

@@ -23,9 +23,10 @@ const (
 
 // Guards is what the shards of one node share.
 type Guards struct {
-	receiptKey  receiptKey
-	forwarder   receiptForwarder
-	fencedCount atomic.Int64
+	receiptKey     receiptKey
+	forwarder      receiptForwarder
+	fencedCount    atomic.Int64
+	hasServedClone atomic.Bool
 }
 
 // NewGuards returns the Guards of a node. secret is the same on all nodes.
@@ -260,6 +261,9 @@ func (g *guard) serveUntilFenced(ctx context.Context, state *ledgerpb.State) {
 	})
 	if !state.UsesArchive && !g.checkLegacyCopies(ctx, state) {
 		return
+	}
+	if state.CloneId != 0 {
+		g.hasServedClone.Store(true)
 	}
 	current := newArchival(ctx, g, state.CloneId)
 	g.archival.Store(current)

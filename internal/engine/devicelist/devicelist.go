@@ -13,6 +13,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// maxRevokedKeys bounds ReportedDevices.revoked_keys.
+const maxRevokedKeys = 32
+
 // View is what the device knows without asking for the list.
 type View struct {
 	// RevocationCount is the account's.
@@ -67,7 +70,8 @@ func (v View) ListChanges(
 		}
 	}
 	for _, device := range list.GetDevices() {
-		isNewlyRevoked := device.State == korvelv1.Device_REVOKED && device.RevocationCount > reported.RevocationCount
+		isNewlyRevoked := device.State == korvelv1.Device_REVOKED && device.RevocationCount > reported.RevocationCount &&
+			!containsKey(reported.RevokedKeys, device.Key)
 		if device.State == korvelv1.Device_ACTIVE || isNewlyRevoked && device.ApprovedUnixMs != 0 {
 			addLink(device)
 		}
@@ -79,10 +83,14 @@ func (v View) ListChanges(
 	for _, key := range v.listUnreportedLeaves(reported) {
 		addLink(&korvelv1.Device{Key: key})
 	}
-	for _, revocation := range revocations {
-		keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Equal(key, revocation.Device.Key) })
-	}
 	slices.SortStableFunc(links, func(a, b Change) int { return cmp.Compare(a.Device.ApprovedUnixMs, b.Device.ApprovedUnixMs) })
 	slices.SortFunc(revocations, func(a, b Change) int { return cmp.Compare(a.Device.RevocationCount, b.Device.RevocationCount) })
-	return append(links, revocations...), &storepb.ReportedDevices{ActiveKeys: keys, RevocationCount: list.GetRevocationCount()}
+	revokedKeys := slices.Clone(reported.RevokedKeys)
+	for _, revocation := range revocations {
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Equal(key, revocation.Device.Key) })
+		revokedKeys = append(revokedKeys, revocation.Device.Key)
+	}
+	return append(links, revocations...), &storepb.ReportedDevices{
+		ActiveKeys: keys, RevocationCount: list.GetRevocationCount(), RevokedKeys: revokedKeys[max(0, len(revokedKeys)-maxRevokedKeys):],
+	}
 }

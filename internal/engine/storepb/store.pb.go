@@ -1885,8 +1885,10 @@ type ReportedDevices struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ActiveKeys      [][]byte               `protobuf:"bytes,1,rep,name=active_keys,json=activeKeys,proto3" json:"active_keys,omitempty"`
 	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest revoked devices. One whose revocation a restore has lost gets a higher count when it is revoked again.
+	RevokedKeys   [][]byte `protobuf:"bytes,3,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportedDevices) Reset() {
@@ -1931,6 +1933,13 @@ func (x *ReportedDevices) GetRevocationCount() uint64 {
 		return x.RevocationCount
 	}
 	return 0
+}
+
+func (x *ReportedDevices) GetRevokedKeys() [][]byte {
+	if x != nil {
+		return x.RevokedKeys
+	}
+	return nil
 }
 
 type DeviceChange struct {
@@ -2206,11 +2215,12 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\ttree_hash\x18\x02 \x01(\fR\btreeHash\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x03 \x01(\fR\n" +
-	"dictionary\"]\n" +
+	"dictionary\"\x80\x01\n" +
 	"\x0fReportedDevices\x12\x1f\n" +
 	"\vactive_keys\x18\x01 \x03(\fR\n" +
 	"activeKeys\x12)\n" +
-	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"Q\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12!\n" +
+	"\frevoked_keys\x18\x03 \x03(\fR\vrevokedKeys\"Q\n" +
 	"\fDeviceChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +

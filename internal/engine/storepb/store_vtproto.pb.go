@@ -826,6 +826,15 @@ func (m *ReportedDevices) CloneVT() *ReportedDevices {
 		}
 		r.ActiveKeys = tmpContainer
 	}
+	if rhs := m.RevokedKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RevokedKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2649,6 +2658,15 @@ func (m *ReportedDevices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedKeys) > 0 {
+		for iNdEx := len(m.RevokedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedKeys[iNdEx])
+			copy(dAtA[i:], m.RevokedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
 		i--
@@ -3481,6 +3499,12 @@ func (m *ReportedDevices) SizeVT() (n int) {
 	}
 	if m.RevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
+	}
+	if len(m.RevokedKeys) > 0 {
+		for _, b := range m.RevokedKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8810,6 +8834,38 @@ func (m *ReportedDevices) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedKeys = append(m.RevokedKeys, make([]byte, postIndex-iNdEx))
+			copy(m.RevokedKeys[len(m.RevokedKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

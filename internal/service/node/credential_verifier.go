@@ -22,9 +22,3 @@ func (v credentialVerifier) VerifyLeaf(identity, signatureKey []byte) (*credenti
 	}
 	return verified, err
 }
-
-// isClone requires that the node has joined its cluster.
-func (n *node) isClone() bool {
-	member := n.clock.Load()
-	return member != nil && member.GetCloneID() != 0
-}

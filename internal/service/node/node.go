@@ -261,7 +261,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	if n.config.GatewayOnly {
 		return nil
 	}
-	publisher, policy, verifier := &push.Publisher{}, n.config.Service, credentialVerifier{&n.secrets, n.isClone}
+	publisher, policy, verifier := &push.Publisher{}, n.config.Service, credentialVerifier{&n.secrets, n.guards.HasServedClone}
 	accounts := accountservice.Config{
 		Issuer: &n.secrets, KeySet: verifier, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,

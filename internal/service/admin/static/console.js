@@ -124,7 +124,7 @@ async function loadAccount(user, beforeCursor) {
   const requestTime = performance.now();
   const { revocations, recoveryHoldEndUnixMs, ...account } = await callApi("GetAccount", { user });
   const lostKeys = listLostRevocations(user, revocations, requestTime);
-  revocations.sort((a, b) => b.revocationCount - a.revocationCount);
+  revocations.sort((a, b) => Number(BigInt(b.revocationCount) - BigInt(a.revocationCount)));
   const statuses = await Promise.all(revocations.map((summary) => fetchRevocation(user, summary)));
   const page = await fetchAuditPage(user, beforeCursor);
   return () => {
