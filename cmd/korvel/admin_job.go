@@ -44,6 +44,8 @@ func (s *adminSession) revokeList(ctx context.Context, list *listFile, watch boo
 	jobID := job.Id
 	if job, err = s.followJob(ctx, job, countFinished, timeout, true); getAdminExitCode(err) == adminExitNotFound {
 		return newAdminError(adminExitIncomplete, "a restore has lost job %s, so its devices may have access again; repeat the command", jobID)
+	} else if errors.Is(err, errClusterReplaced) {
+		return fmt.Errorf("job %s: %w", jobID, err)
 	} else if err != nil {
 		return errors.Join(fmt.Errorf("job %s continues, but its progress is unknown: %w", jobID, err), checkTargets(targets, goal))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -180,7 +181,9 @@ func (s *adminSession) followTargets(
 				User: target.user, DeviceKey: target.status.DeviceKey,
 				ListPending: isFinal && (s.useJSON || !goal(target.status)), CountChanges: isFinal,
 			})
-			if getAdminExitCode(err) == adminExitNotFound {
+			if errors.Is(err, errClusterReplaced) {
+				target.status = nil
+			} else if getAdminExitCode(err) == adminExitNotFound {
 				target.status = nil
 				return nil, newAdminError(adminExitIncomplete, "a restore has lost the revocation, so the device has access again; revoke it again")
 			} else if err == nil && target.status.IsReported && !status.IsReported {

@@ -88,20 +88,45 @@ func newSignInError(err error) error {
 	return adminError{err, adminExitDenied}
 }
 
+// errClusterReplaced invalidates every status that the command has read.
+var errClusterReplaced = errors.New("a restore has replaced the cluster and may have lost recent revocations; repeat the command")
+
 // operatorConnection gives the calls of an admin.OperatorConnection retries and exit codes.
-type operatorConnection struct{ *admin.OperatorConnection }
+type operatorConnection struct {
+	*admin.OperatorConnection
+	// lifetime ends when the client finds a successor of its cluster, whose nodes it refuses.
+	lifetime context.Context
+}
 
 // Invoke implements grpc.ClientConnInterface.
 func (c operatorConnection) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
-	return retryAdminCall(ctx, request, minAdminCallAttempts, func(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	err := retryAdminCall(ctx, request, minAdminCallAttempts, func(ctx context.Context) error {
 		return c.OperatorConnection.Invoke(ctx, method, request, reply)
 	})
+	if c.lifetime.Err() != nil {
+		return adminError{errClusterReplaced, adminExitIncomplete}
+	}
+	return err
 }
 
 // runAsOperator calls run with a client that authenticates with the certificate of s.operatorConfigPath.
 func (s *adminSession) runAsOperator(ctx context.Context, run func() error) error {
 	err := node.RunAsOperator(ctx, s.operatorConfigPath, func(client *cluster.Node) error {
-		s.client = korvelgrpc.NewAdminClient(operatorConnection{&admin.OperatorConnection{Router: client.Router()}})
+		lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The command still makes calls after an interrupt.
+		defer cancel()
+		go func() {
+			select {
+			case err := <-client.Failed():
+				if errors.Is(err, cluster.ErrSuperseded) {
+					cancel()
+				}
+			case <-lifetime.Done():
+			}
+		}()
+		s.client = korvelgrpc.NewAdminClient(operatorConnection{&admin.OperatorConnection{Router: client.Router()}, lifetime})
 		return run()
 	})
 	if _, hasExitCode := errors.AsType[adminError](err); !hasExitCode && errors.Is(err, context.DeadlineExceeded) {
