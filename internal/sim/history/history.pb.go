@@ -1455,7 +1455,7 @@ type Revocation struct {
 	HijackingCommits []uint64 `protobuf:"fixed64,15,rep,packed,name=hijacking_commits,json=hijackingCommits,proto3" json:"hijacking_commits,omitempty"`
 	// Digests of its commits that only one other member cannot process.
 	SelectiveCommits []uint64 `protobuf:"fixed64,60,rep,packed,name=selective_commits,json=selectiveCommits,proto3" json:"selective_commits,omitempty"`
-	// The number of the user's earlier revocations. A leaf or KeyPackage with at most this count is stale.
+	// The count that the user's previous revocation produced, or 0. A leaf or KeyPackage with at most this count is stale.
 	PreviousCount uint64 `protobuf:"varint,16,opt,name=previous_count,json=previousCount,proto3" json:"previous_count,omitempty"`
 	// When a client heard that every group is sealed or finished.
 	Sealed int64 `protobuf:"varint,17,opt,name=sealed,proto3" json:"sealed,omitempty"`

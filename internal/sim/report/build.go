@@ -38,6 +38,11 @@ func Build(h *history.History, result *check.Result) *Report {
 	slices.SortFunc(r.Revocations, func(a, b Revocation) int {
 		return cmp.Or(a.User-b.User, a.RevocationCount-b.RevocationCount)
 	})
+	for index := 1; index < len(r.Revocations); index++ { // The account's own count jumps after a restore.
+		if previous := r.Revocations[index-1]; previous.User == r.Revocations[index].User {
+			r.Revocations[index].RevocationCount = previous.RevocationCount + 1
+		}
+	}
 	for _, incident := range h.Incidents {
 		r.Incident = buildIncident(incident, result.Incident, h.Summaries)
 		r.Incident.ReportedSeconds = convertToSeconds(incident.Reported)

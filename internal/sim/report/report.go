@@ -75,7 +75,7 @@ type Revocation struct {
 	// Block is the index of the [[revocations]] table.
 	Block int `json:"block"`
 	User  int `json:"user"`
-	// RevocationCount starts at 1.
+	// RevocationCount numbers the user's revocations from 1.
 	RevocationCount int     `json:"revocation_count"`
 	ReportedSeconds float64 `json:"reported_seconds"`
 	// GroupCount is taken at the verification, and includes the groups that have evicted the user.

@@ -19,6 +19,7 @@ func (w *worker) revokeFollowUpDevice(ctx context.Context) error {
 
 func runFollowUp(ctx context.Context, r *revocation) error {
 	t := r.newTheft(r.siblings[0].simulatedDevice)
+	t.recordPreviousCount()
 	reporting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -194,7 +194,7 @@ func (i *incident) recordUsers(progress *korvelv1.RevocationJobProgress, startTi
 
 // isInIncident reports whether the incident's job revokes the device.
 func (t *theft) isInIncident() bool {
-	return t.ReportedBy == workload.ReportedByIncident && t.record.PreviousCount == 0
+	return t.ReportedBy == workload.ReportedByIncident && t.index == 0
 }
 
 // expectsEviction reports whether the incident's job has yet to evict the user from a group with an online member.

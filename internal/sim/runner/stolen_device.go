@@ -93,7 +93,7 @@ func (s *stolenSessions) close() {
 func (t *theft) copyStolenState() (err error) {
 	config := stolen.Config{
 		OlderSecrets: t.initialSecrets, SearchTrialCount: searchTrialsPerWorker / int64(len(t.worker.revocations)*len(t.thefts)),
-		Caller: t.sessions, Seed: t.worker.plan.NewRandom("stolen device", t.User).Uint64() + t.record.PreviousCount,
+		Caller: t.sessions, Seed: t.worker.plan.NewRandom("stolen device", t.User).Uint64() + uint64(t.index),
 		ObserveCommit: t.recordStolenCommit, ObserveCreation: t.recordCreation, GroupPercent: t.StolenActionPercent,
 	}
 	for _, s := range t.siblings {

@@ -16,6 +16,8 @@ import (
 // theft runs the report and revocation of one stolen device.
 type theft struct {
 	*revocation
+	// index is the number of the user's earlier thefts.
+	index       int
 	device      *simulatedDevice
 	sessions    *stolenSessions
 	stolenState *stolen.Device
@@ -32,6 +34,9 @@ type theft struct {
 	// recorded, enforced, acknowledged, sealed and done are closed when a client first hears that result.
 	recorded, enforced, acknowledged, sealed, done chan struct{}
 
+	// revocationCount is the highest count in a status of this revocation.
+	revocationCount uint64
+
 	record   *history.Revocation
 	triggers []progressTrigger
 }
@@ -39,8 +44,8 @@ type theft struct {
 // newTheft returns a theft that follows those in r.thefts.
 func (r *revocation) newTheft(d *simulatedDevice) *theft {
 	return &theft{
-		revocation: r, device: d, recorded: make(chan struct{}), enforced: make(chan struct{}), acknowledged: make(chan struct{}),
-		sealed: make(chan struct{}), done: make(chan struct{}), reported: make(chan struct{}),
+		revocation: r, index: len(r.thefts), device: d, recorded: make(chan struct{}), enforced: make(chan struct{}),
+		acknowledged: make(chan struct{}), sealed: make(chan struct{}), done: make(chan struct{}), reported: make(chan struct{}),
 		record: &history.Revocation{
 			Block: uint32(r.Block), User: uint32(r.User), StolenDevice: uint32(d.index), PreviousCount: uint64(len(r.thefts)),
 		},
@@ -49,10 +54,22 @@ func (r *revocation) newTheft(d *simulatedDevice) *theft {
 
 // getReportOffset returns the planned time from the start of the measured phase to the report.
 func (t *theft) getReportOffset() time.Duration {
-	return t.ReportAt + time.Duration(t.record.PreviousCount)*t.StolenDeviceInterval.Duration
+	return t.ReportAt + time.Duration(t.index)*t.StolenDeviceInterval.Duration
+}
+
+// recordPreviousCount takes the count of the previous revocation, which exceeds t.index if a restore preceded it.
+// If the service has not raised the count, the checker still expects an increment.
+func (t *theft) recordPreviousCount() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.index > 0 {
+		previous := t.thefts[t.index-1]
+		t.record.PreviousCount = max(previous.revocationCount, previous.record.PreviousCount+1)
+	}
 }
 
 func (t *theft) recordReport() {
+	t.recordPreviousCount()
 	t.reportTime = time.Now()
 	t.record.Reported = history.ConvertTime(t.reportTime)
 	t.record.Scheduled = t.worker.metrics.startTime.Load() + t.getReportOffset().Microseconds()
@@ -68,11 +85,11 @@ func (t *theft) prepareReport(ctx context.Context, reportTime time.Time, listRea
 	connecting, cancel := context.WithDeadline(ctx, reportTime)
 	defer cancel()
 	_, _ = t.fetchStatus(connecting, listReader, false) // No revocation exists yet.
-	if t.record.PreviousCount > 0 {
+	if t.index > 0 {
 		t.renewStaleAdds(ctx, reportTime)
 		waiting, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
 		defer cancel()
-		if !waitForClose(waiting, t.thefts[t.record.PreviousCount-1].recorded) {
+		if !waitForClose(waiting, t.thefts[t.index-1].recorded) {
 			t.reportError("wait for the previous revocation", waiting.Err())
 			return false
 		}
@@ -87,7 +104,7 @@ func (t *theft) runRevocation(ctx context.Context, listReader *administrator, he
 	var usability sync.WaitGroup
 	startUsabilityWait := func() { usability.Go(func() { t.recordUsableTime(pending) }) }
 	startReport := sync.OnceFunc(func() { tasks.Go(func() { t.reportDevice(ctx, pending) }) })
-	isFirst := t.record.PreviousCount == 0
+	isFirst := t.index == 0
 	if !isFirst || t.ReportedBy != workload.ReportedBySibling {
 		startReport()
 	}
@@ -205,6 +222,7 @@ func (t *theft) handleStatus(heardTime int64, status *korvelv1.RevocationStatus)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	wasDone := t.record.Done != 0
+	t.revocationCount = max(t.revocationCount, status.GetRevocationCount())
 	if !isClosed(t.recorded) {
 		close(t.recorded)
 	}
