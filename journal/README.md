@@ -173,6 +173,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [history-checker](history-checker.md): The promises are checked from what clients saw.
 - [checker-coverage](checker-coverage.md): The defects that the checker missed.
 - [planted-bugs](planted-bugs.md): Planted bugs show that the checker can fail.
+- [independent-check-0.4.0](independent-check-0.4.0.md): A second checker, written from the documents, on real processes under faults.
 - [fault-test](fault-test.md): The schedule of the fault test, and its results.
 - [fault-test-bottlenecks](fault-test-bottlenecks.md): What limits that test on one machine: the shared disk, one leader's link and leaf updates.
 - [virtual-time](virtual-time.md): Real nodes and devices run in virtual time.
