@@ -181,6 +181,7 @@ We first suspected that the returned gateways had reloaded their indexes, but no
 
 The way that we could reproduce is a stall of the device's *own* link, as in cause 1. Two rounds of dials timed out, and the client put all other nodes ahead of its homes. It was dialling those when its link returned.
 Another node now gets one attempt at a time, and only if the homes have failed for a round after such a node accepted a TCP connection. A revocation skips that check.
+It first dialled only the other nodes from then on, so it never finished if those were down and a home returned. It now cycles through all nodes.
 
 | | Before | One attempt at the homes after the check | **A round** |
 |---|---|---|---|

@@ -32,11 +32,14 @@ func (c *connection) offerHomes(addresses []string) {
 
 // selectNextNodes follows each failure. A node that is no home must first read all groups of the user, so the homes get
 // two rounds unless they cannot be dialled. Another node then gets one attempt, and only if the homes have failed again
-// after such a node was reached: until then the cause may be the client's own link. A revocation skips that check.
-// See journal/recovery.md.
+// after such a node was reached: until then the cause may be the client's own link. A revocation skips that check,
+// and then cycles through all nodes. See journal/recovery.md.
 func (c *connector) selectNextNodes() {
 	nodes, roundEnd := c.nodes, c.homeRoundEnd
 	c.homeRoundEnd = 0
+	if c.client.isUrgent() && c.failureCount > 1 && len(nodes.otherAddresses) == 0 {
+		return
+	}
 	nodes.excludeOtherNodes()
 	switch homeCount := len(nodes.addresses); {
 	case len(nodes.otherAddresses) == 0, c.failureCount < 2*homeCount && nodes.failedDialCount < homeCount:

@@ -57,11 +57,12 @@ func TestClientMovesToItsHomeWithCallInFlight(t *testing.T) {
 // connectWithHomes returns the first node that accepts a client which has three homes among 30 nodes, and has been
 // displaced from the preferred one. A dial to a node for which isReachable returns false times out, and otherwise the
 // preferred one refuses it.
-func connectWithHomes(t *testing.T, isReachable, hasCapacity func(address string) bool) (acceptingAddress string) {
+func connectWithHomes(t *testing.T, urgentCallCount int32, isReachable, hasCapacity func(address string) bool) (acceptingAddress string) {
 	homes := []string{"home0", "home1", "home2"}
 	client := &Client{stopped: make(chan struct{}), changed: make(chan struct{}), outage: make(chan struct{})}
 	client.ctx, client.cancel = context.WithCancelCause(t.Context())
 	client.sessionCount.Store(1)
+	client.urgentCallCount.Store(urgentCallCount)
 	client.config = Config{Addresses: slices.Clone(homes), PreferredAddress: homes[0], TLS: &tls.Config{}}
 	for index := range 27 {
 		client.config.Addresses = append(client.config.Addresses, fmt.Sprint("other", index))
@@ -98,7 +99,7 @@ func TestOutageOfTheClientsLinkKeepsItOnItsHomes(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
 		for duration := time.Second; duration < 30*time.Second; duration += 170 * time.Millisecond {
 			endTime := time.Now().Add(duration)
-			address := connectWithHomes(t, func(string) bool { return time.Now().After(endTime) }, acceptAnyAddress)
+			address := connectWithHomes(t, 0, func(string) bool { return time.Now().After(endTime) }, acceptAnyAddress)
 			if !isHomeAddress(address) {
 				t.Errorf("after an outage of %v the client connected to %q, expected a home", duration, address)
 			}
@@ -115,10 +116,21 @@ func TestClientUsesAnotherNodeIfNoHomeAcceptsIt(t *testing.T) {
 		bubble.RunTest(t, func(t *testing.T) {
 			const maxDuration = 10 * time.Second
 			startTime := time.Now()
-			address := connectWithHomes(t, test.isReachable, test.hasCapacity)
+			address := connectWithHomes(t, 0, test.isReachable, test.hasCapacity)
 			if duration := time.Since(startTime); address == "" || duration > maxDuration {
 				t.Errorf("%s: the client connected to %q after %v, expected at most %v", name, address, duration, maxDuration)
 			}
 		})
 	}
+}
+
+func TestRevocationReturnsToAHomeWhileAllOtherNodesFail(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		const outageDuration, maxDelay = 5 * time.Second, 10 * time.Second
+		endTime := time.Now().Add(outageDuration)
+		address := connectWithHomes(t, 1, acceptAnyAddress, func(address string) bool { return address == "home2" && time.Now().After(endTime) })
+		if delay := time.Since(endTime); address == "" || delay > maxDelay {
+			t.Errorf("the client connected to %q %v after the outage, expected home2 within %v", address, delay, maxDelay)
+		}
+	})
 }
