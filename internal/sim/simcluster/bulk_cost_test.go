@@ -129,6 +129,7 @@ func (a *bulkAccount) measureReplacements() bulkCost {
 }
 
 func TestOperationsForAllGroupsDownloadLittle(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name    string
 		measure func(*bulkAccount) bulkCost

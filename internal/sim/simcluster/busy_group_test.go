@@ -43,6 +43,7 @@ type callResult struct {
 }
 
 func TestBusyGroupStarvesNoCall(t *testing.T) {
+	t.Parallel()
 	const slow = 2500 * time.Millisecond
 	for _, c := range []busyGroupCase{
 		{"near", []time.Duration{100 * time.Millisecond}, 96, 16, 3},

@@ -23,6 +23,7 @@ type repairCostCase struct {
 const senderRoundTrip = time.Second
 
 func TestFirstSendAfterARevocationTakesFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	for _, c := range []repairCostCase{{8, false, false, 1}, {200, true, true, 1}, {8, true, false, 7}, {200, true, false, 7}} {
 		t.Run(fmt.Sprint(c.offlineCount, "-", c.hasCommitted, "-", c.isVerified), func(t *testing.T) {
 			t.Parallel()

@@ -166,6 +166,7 @@ func buildAudit(segmentAge time.Duration) func(*testing.T, float64) Scenario {
 }
 
 func TestScenario(t *testing.T) {
+	t.Parallel()
 	for _, c := range scenarioCases {
 		fraction := *sizeFraction
 		if *seedCount == 0 {
