@@ -181,6 +181,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [population-setup](population-setup.md): Building a population through the API.
 - [derived-population](derived-population.md): Nodes and workers derive a population from the seed.
 - [one-machine](one-machine.md): Why one machine was slower than separate ones.
+- [quick-test-tier](quick-test-tier.md): Which tests the README's command runs, and what it costs.
 - [multi-machine-runs](multi-machine-runs.md): What separate machines exposed.
 - [peak](peak.md): The first runs at peak traffic.
 - [where-the-time-goes](where-the-time-goes.md): The phases of a revocation at peak traffic, against their limits.
