@@ -116,6 +116,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [reconnects](reconnects.md): Devices leave a lost gateway quickly, and spread over the others.
 - [zone-failover](zone-failover.md): Losing a zone, and getting it back.
 - [recovery](recovery.md): The feedback loops after lost, slow and noisy gateways.
+- [shared-links](shared-links.md): Devices behind one full link replaced healthy connections, which kept it full.
 
 ## Replication and storage
 

@@ -42,6 +42,8 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observe, if set, is called after every transmission of a request. It must not block.
 	Observe func(Attempt)
+	// ObserveConnectionEnd, if set, is called after every connection and failed attempt to connect. It must not block.
+	ObserveConnectionEnd func(ConnectionEnd)
 }
 
 // Attempt is one transmission of a request and its result.

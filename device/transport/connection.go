@@ -65,6 +65,7 @@ func newConnection(ctx context.Context) *connection {
 		suspected: make(chan struct{}, 1), moveRequested: make(chan struct{}, 1), homes: make(chan []string, 1),
 		queue: newSendQueue(),
 	}
+	c.health.congestion, c.isUrgent = &congestionDetector{}, func() bool { return false }
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	return c
 }

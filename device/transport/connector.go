@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/platform/backoff"
 )
 
@@ -46,6 +48,7 @@ type connector struct {
 	// homeRoundEnd is zero until a node that is no home has accepted a TCP connection. It is then the
 	// dialer.failedDialCount at which a further round of dials to the homes has failed.
 	homeRoundEnd int
+	congestion   congestionDetector
 	// nearestHome is nil until startNearestHomeSearch has started one.
 	nearestHome chan string
 }
@@ -128,7 +131,7 @@ func (c *connector) connectWhenAdmitted(isNeeded func() bool) (_ *connection, is
 func (c *connector) newConnection() *connection {
 	conn := newConnection(c.client.ctx)
 	conn.minIsolatedUptime = computeMinIsolatedUptime(c.isolatedCount, len(c.nodes.addresses)+len(c.nodes.otherAddresses))
-	conn.isUrgent = c.client.isUrgent
+	conn.health.congestion, conn.isUrgent = &c.congestion, c.client.isUrgent
 	return conn
 }
 
@@ -136,12 +139,16 @@ func (c *connector) newConnection() *connection {
 func (c *connector) openConnection(conn *connection, nodes *dialer) bool {
 	readTimeout, startTime := c.readTimeout, time.Now()
 	if conn.open(c.client, nodes, readTimeout) != nil {
+		c.client.reportEnd(conn)
 		return false
 	} else if conn.expectsBusyNode {
 		conn.health.busyOpenDuration = time.Since(startTime)
 	}
 	conn.startHealthChecks(readTimeout)
-	c.readers.Go(func() { conn.run(c.client) })
+	c.readers.Go(func() {
+		conn.run(c.client)
+		c.client.reportEnd(conn)
+	})
 	return true
 }
 
@@ -159,7 +166,7 @@ func (c *connector) useConnection(conn *connection) *connection {
 
 // waitForSuccessor returns an open connection that is to replace conn, or nil once conn has ended.
 func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
-	var redirection <-chan time.Time
+	var redirection, postponedRebalance <-chan time.Time
 	for rebalance := c.scheduleRebalance(conn); successor == nil; {
 		select {
 		case <-conn.ctx.Done():
@@ -183,6 +190,11 @@ func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
 				rebalance = c.scheduleRebalance(conn)
 			}
 		case <-rebalance:
+			if rebalance != postponedRebalance && c.congestion.isCongested(traffic.ReadClock()) {
+				postponedRebalance = c.postponeRebalance()
+				rebalance = postponedRebalance
+				continue
+			}
 			successor, rebalance = c.moveToNode(conn, c.nodes.preferredAddress), c.scheduleRebalance(conn)
 		}
 	}
@@ -200,7 +212,7 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 	for range len(c.nodes.addresses) - 1 {
 		successor, isOpen := c.connectWhenAdmitted(isNeeded)
 		if isOpen && isNeeded() {
-			conn.cancel(errReadTimeout)
+			conn.cancel(errNodeSilent)
 			c.recordFailure(conn)
 			return successor
 		}
@@ -230,13 +242,20 @@ func (c *connector) scheduleRebalance(conn *connection) <-chan time.Time {
 		c.returnPeriod = minReturnPeriod
 		return nil
 	}
-	period := c.client.config.RebalancePeriod
-	if period <= 0 {
-		period = defaultRebalancePeriod
-	}
-	period = min(period, c.returnPeriod)
+	period := min(c.client.getRebalancePeriod(), c.returnPeriod)
 	c.returnPeriod = period + period/8
 	return time.After(period - backoff.DrawJitter(period-period/minRebalanceDivisor))
+}
+
+// postponeRebalance keeps an optional handshake off a congested link. The delay is bounded, because late pings may
+// instead come from a saturated node, which the move would relieve.
+func (c *connector) postponeRebalance() <-chan time.Time {
+	maxDelay := c.client.getRebalancePeriod() / 2
+	return time.After(maxDelay - backoff.DrawJitter(maxDelay/2))
+}
+
+func (c *Client) getRebalancePeriod() time.Duration {
+	return cmp.Or(max(0, c.config.RebalancePeriod), defaultRebalancePeriod)
 }
 
 // moveToNode returns nil, and leaves conn as it is, unless the node at address has spare capacity and

@@ -22,6 +22,8 @@
 //     1.25 to 9 s, or 20 s if it had no push for a minute or is in the background.
 //   - A ping is unanswered for 0.7 s: connects to another node, and moves if the first is still silent. After 2 s it
 //     closes the connection. Both times grow if this recurs, and for 30 s after a slow handshake with a busy node.
+//   - Two pings within 30 s are unanswered for 0.7 s, as on a full link: for a minute, those times are 5 and 15 s unless
+//     it has a revocation, and an attempt to return to its preferred node first waits for 30 to 60 s.
 //   - It is not on its preferred node: tries that node at random intervals, whose bound grows from 3 s to
 //     RebalancePeriod (120 s) and doubles after a refusal, and moves once it authenticates a session. Calls in flight
 //     are repeated if they do not finish within 2 s.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"sync/atomic"
@@ -37,6 +38,7 @@ const (
 
 var (
 	errReadTimeout     = errors.New("read timeout")
+	errNodeSilent      = fmt.Errorf("%w while another node answered", errReadTimeout)
 	errNodeIsolated    = errors.New("the node is cut off from its peers")
 	errNodeUnavailable = errors.New("the node answers every request as unavailable")
 )
@@ -64,12 +66,16 @@ type health struct {
 	firstRefusalTime atomic.Int64
 	// isSuspect lasts until the next byte is received.
 	isSuspect atomic.Bool
+	// congestion is shared by the connections of a client.
+	congestion *congestionDetector
 
 	// The connection's mutex guards the remaining fields.
 	timer     *time.Timer
 	checkTime time.Duration
 	// pingTime is that of the latest ping.
 	pingTime time.Duration
+	// wasCongested describes the link before that ping. isPingLate means that congestion has counted it.
+	wasCongested, isPingLate bool
 	// requestTime is that of the first request since the node was last heard.
 	requestTime                  time.Duration
 	busyPingDelay, idlePingDelay time.Duration
@@ -189,6 +195,8 @@ func (c *connection) setBackground(isBackground bool) {
 }
 
 func (c *connection) checkHealth() {
+	// isUrgent takes the client's mutex, which precedes the connection's.
+	mayWait := c.health.congestion.isCongested(traffic.ReadClock()) && !c.isUrgent()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	h, now := &c.health, traffic.ReadClock()
@@ -197,7 +205,7 @@ func (c *connection) checkHealth() {
 	case h.pingTime > h.getLastReadTime():
 		// The time by which this check is late does not count: this process may have been suspended.
 		h.pingTime = min(h.pingTime+max(0, now-h.checkTime), now)
-		c.checkUnansweredPing(now)
+		c.checkUnansweredPing(now, mayWait)
 	default:
 		c.pingIfSilent(now)
 	}
@@ -214,13 +222,21 @@ func (c *connection) pingIfSilent(now time.Duration) {
 		return
 	}
 	h.pingTime, *delay = now, min(2**delay, maxDelay)
+	h.wasCongested, h.isPingLate = h.congestion.isCongested(now), false
 	c.enqueueLocked(queuedRequest{buildPing(), callOptions{hasPriority: true}, c.ctx, 0})
-	h.scheduleCheck(now, now+h.readTimeout/suspectDivisor)
+	h.scheduleCheck(now, now+latePingDelay)
 }
 
-func (c *connection) checkUnansweredPing(now time.Duration) {
+func (c *connection) checkUnansweredPing(now time.Duration, mayWait bool) {
 	h := &c.health
 	timeout := max(h.readTimeout, suspectDivisor*h.getExpectedDelay(h.pingTime)/2)
+	if mayWait && h.wasCongested {
+		timeout = maxReadTimeout
+	}
+	if !h.isPingLate && now-h.pingTime >= latePingDelay {
+		h.isPingLate = true
+		h.congestion.recordLatePing(now)
+	}
 	switch unansweredFor := now - h.pingTime; {
 	case unansweredFor >= timeout:
 		c.cancel(errReadTimeout)

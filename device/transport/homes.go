@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"reflect"
@@ -121,7 +120,7 @@ func (c *connector) scheduleRedirection(conn *connection) <-chan time.Time {
 	if conn.address == c.nodes.preferredAddress {
 		return nil
 	}
-	maxDelay := cmp.Or(max(0, c.client.config.RebalancePeriod), defaultRebalancePeriod) / redirectionDivisor
+	maxDelay := c.client.getRebalancePeriod() / redirectionDivisor
 	return time.After(maxDelay - backoff.DrawJitter(maxDelay*5/6))
 }
 

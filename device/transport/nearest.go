@@ -29,7 +29,7 @@ func (c *connector) startNearestHomeSearch(conn *connection) {
 	c.nearestHome = make(chan string, 1)
 	ctx, dial, result := c.client.ctx, c.nodes.selectNode, c.nearestHome
 	homes, preferredAddress := slices.Clone(c.nodes.homes), c.nodes.preferredAddress
-	maxDelay := cmp.Or(max(0, c.client.config.RebalancePeriod), defaultRebalancePeriod) / probeDelayDivisor
+	maxDelay := c.client.getRebalancePeriod() / probeDelayDivisor
 	c.readers.Go(func() {
 		select {
 		case <-time.After(maxDelay - backoff.DrawJitter(maxDelay/2)):

@@ -83,4 +83,15 @@ func NewSeconds(duration time.Duration) (seconds []*Second) {
 func (s *Second) Merge(other *Second) {
 	s.Acknowledgements.Merge(other.Acknowledgements)
 	s.Deliveries.Merge(other.Deliveries)
+	for name, count := range other.ConnectionEvents {
+		s.AddConnectionEvents(name, count)
+	}
+}
+
+// AddConnectionEvents adds count to the counter of name.
+func (s *Second) AddConnectionEvents(name string, count uint64) {
+	if s.ConnectionEvents == nil {
+		s.ConnectionEvents = map[string]uint64{}
+	}
+	s.ConnectionEvents[name] += count
 }

@@ -2258,6 +2258,8 @@ type Second struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Acknowledgements *Histogram             `protobuf:"bytes,1,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	Deliveries       *Histogram             `protobuf:"bytes,2,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// Dials, and ends of connections by cause. Only Summary.seconds has them.
+	ConnectionEvents map[string]uint64 `protobuf:"bytes,3,rep,name=connection_events,json=connectionEvents,proto3" json:"connection_events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2302,6 +2304,13 @@ func (x *Second) GetAcknowledgements() *Histogram {
 func (x *Second) GetDeliveries() *Histogram {
 	if x != nil {
 		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *Second) GetConnectionEvents() map[string]uint64 {
+	if x != nil {
+		return x.ConnectionEvents
 	}
 	return nil
 }
@@ -2767,12 +2776,16 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x10max_microseconds\x18\x02 \x01(\x03R\x0fmaxMicroseconds\x1a9\n" +
 	"\vCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x02\n" +
 	"\x06Second\x12A\n" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x15.korvel.sim.HistogramR\x10acknowledgements\x125\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\v2\x15.korvel.sim.HistogramR\n" +
-	"deliveries\"\x87\b\n" +
+	"deliveries\x12U\n" +
+	"\x11connection_events\x18\x03 \x03(\v2(.korvel.sim.Second.ConnectionEventsEntryR\x10connectionEvents\x1aC\n" +
+	"\x15ConnectionEventsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\b\n" +
 	"\aSummary\x12\x1a\n" +
 	"\bworkload\x18\x01 \x01(\tR\bworkload\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x03R\x04seed\x12\x16\n" +
@@ -2821,7 +2834,7 @@ func file_internal_sim_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_sim_history_history_proto_goTypes = []any{
 	(Attempt_Operation)(0),     // 0: korvel.sim.Attempt.Operation
 	(LeafChange_Cause)(0),      // 1: korvel.sim.LeafChange.Cause
@@ -2856,11 +2869,12 @@ var file_internal_sim_history_history_proto_goTypes = []any{
 	nil,                        // 30: korvel.sim.Revocation.GroupShardsEntry
 	nil,                        // 31: korvel.sim.Revocation.EmptiedGroupsEntry
 	nil,                        // 32: korvel.sim.Histogram.CountsEntry
-	nil,                        // 33: korvel.sim.Summary.CountersEntry
-	nil,                        // 34: korvel.sim.Summary.FailuresEntry
-	nil,                        // 35: korvel.sim.Summary.RequestsEntry
-	(v1.Error_Code)(0),         // 36: korvel.v1.Error.Code
-	(v1.Record_Kind)(0),        // 37: korvel.v1.Record.Kind
+	nil,                        // 33: korvel.sim.Second.ConnectionEventsEntry
+	nil,                        // 34: korvel.sim.Summary.CountersEntry
+	nil,                        // 35: korvel.sim.Summary.FailuresEntry
+	nil,                        // 36: korvel.sim.Summary.RequestsEntry
+	(v1.Error_Code)(0),         // 37: korvel.v1.Error.Code
+	(v1.Record_Kind)(0),        // 38: korvel.v1.Record.Kind
 }
 var file_internal_sim_history_history_proto_depIdxs = []int32{
 	6,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
@@ -2879,14 +2893,14 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	27, // 13: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
 	29, // 14: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
 	0,  // 15: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
-	36, // 16: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
-	37, // 17: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
+	37, // 16: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
+	38, // 17: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
 	9,  // 18: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
 	9,  // 19: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
 	13, // 20: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
 	14, // 21: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
 	12, // 22: korvel.sim.GroupLog.jumps:type_name -> korvel.sim.SequenceJump
-	37, // 23: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
+	38, // 23: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
 	1,  // 24: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
 	5,  // 25: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
 	21, // 26: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
@@ -2901,23 +2915,24 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	32, // 35: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
 	24, // 36: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
 	24, // 37: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
-	5,  // 38: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
-	33, // 39: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
-	34, // 40: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
-	25, // 41: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
-	24, // 42: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
-	25, // 43: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
-	35, // 44: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
-	5,  // 45: korvel.sim.Summary.probe_gaps:type_name -> korvel.sim.Interval
-	25, // 46: korvel.sim.Summary.organizations:type_name -> korvel.sim.Second
-	24, // 47: korvel.sim.Summary.recoveries:type_name -> korvel.sim.Histogram
-	24, // 48: korvel.sim.Summary.enrolments:type_name -> korvel.sim.Histogram
-	28, // 49: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	33, // 38: korvel.sim.Second.connection_events:type_name -> korvel.sim.Second.ConnectionEventsEntry
+	5,  // 39: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
+	34, // 40: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
+	35, // 41: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
+	25, // 42: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
+	24, // 43: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
+	25, // 44: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
+	36, // 45: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
+	5,  // 46: korvel.sim.Summary.probe_gaps:type_name -> korvel.sim.Interval
+	25, // 47: korvel.sim.Summary.organizations:type_name -> korvel.sim.Second
+	24, // 48: korvel.sim.Summary.recoveries:type_name -> korvel.sim.Histogram
+	24, // 49: korvel.sim.Summary.enrolments:type_name -> korvel.sim.Histogram
+	28, // 50: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }
@@ -2931,7 +2946,7 @@ func file_internal_sim_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sim_history_history_proto_rawDesc), len(file_internal_sim_history_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

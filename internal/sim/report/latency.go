@@ -33,6 +33,7 @@ func mergeSeconds(summaries []*history.Summary, getSeconds func(*history.Summary
 // addLatencies needs r.Faults and r.Revocations.
 func (r *Report) addLatencies(summaries []*history.Summary) {
 	trafficSeconds := mergeSeconds(summaries, (*history.Summary).GetSeconds)
+	r.ConnectionEvents = listConnectionEvents(trafficSeconds)
 	r.Traffic.LatencySummary, r.Timeline = r.summarizeLatency(trafficSeconds)
 	r.extendRecoveries(r.Timeline, r.computeBaseline(trafficSeconds))
 	r.Traffic.addOrganizations(mergeSeconds(summaries, (*history.Summary).GetOrganizations))

@@ -55,6 +55,8 @@ type Report struct {
 	Faults        []Fault                   `json:"faults"`
 	// Timeline has one entry for the operations that were scheduled in each second of the measured phase.
 	Timeline []Latencies `json:"timeline"`
+	// ConnectionEvents has, for each kind of event of the background devices, its count in each of those seconds.
+	ConnectionEvents map[string][]uint64 `json:"connection_events"`
 }
 
 // Population describes the population at the start of the measured phase.

@@ -30,6 +30,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "fault %q of nodes %v from %.1f to %.1f s: latency normal %.1f s after its start and %.1f s after its end\n",
 			f.Kind, f.Nodes, f.StartSeconds, f.EndSeconds, f.RecoverySeconds, f.HealRecoverySeconds)
 	}
+	r.writeConnectionEvents(output)
 	r.Server.writeLine(output, "server")
 	if r.Server.Gateways.NodeCount > 0 {
 		r.Server.DataNodes.writeLine(output, "data nodes")

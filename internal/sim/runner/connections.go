@@ -47,6 +47,7 @@ func (w *worker) dialClient(addresses []string, preferredIndex int) *transport.C
 	return transport.Dial(transport.Config{
 		Addresses: addresses, PreferredAddress: addresses[preferredIndex%len(addresses)],
 		TLS: w.tlsConfig, DialContext: w.dialSocket, Observe: w.observeAttempt,
+		ObserveConnectionEnd: w.metrics.countConnectionEnd,
 	})
 }
 
@@ -63,6 +64,7 @@ func (s countingSocket) Read(buffer []byte) (int, error) {
 }
 
 func (w *worker) dialSocket(ctx context.Context, _, address string) (net.Conn, error) {
+	w.metrics.countConnectionEvent("dial")
 	socket, err := w.dialNode(ctx, address)
 	if err != nil {
 		return nil, err

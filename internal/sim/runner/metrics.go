@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
@@ -88,6 +89,23 @@ func (m *metrics) countRequest(attempt *history.Attempt) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.summary.Requests[name]++
+}
+
+func (m *metrics) countConnectionEnd(end transport.ConnectionEnd) {
+	if end.Uptime == 0 {
+		m.countConnectionEvent("not opened: " + end.Cause)
+	} else {
+		m.countConnectionEvent("ended: " + end.Cause)
+	}
+}
+
+// countConnectionEvent counts an event of the measured phase in its second.
+func (m *metrics) countConnectionEvent(name string) {
+	if second, isMeasured := m.findSecond(history.GetTime()); isMeasured {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.summary.Seconds[second].AddConnectionEvents(name, 1)
+	}
 }
 
 func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Duration, err error) {
