@@ -20,21 +20,20 @@ The reused count also hid the loss from a sibling, which compared only counts. W
 | Raise every count at the restore | Every group of every user needs a refresh |
 | **Raise the count at the first revocation after the restore** | Chosen. It costs nothing: that revocation makes every leaf stale anyway |
 | A separate issuer key for a clone | The copied stores that test the clone would not trust it |
-| A group refuses incarnations that it has not seen | A shard that a recovery skips may not know the incarnation, and a wrong refusal blocks a refresh |
-| **A clone sets one bit of the credential epoch, which production refuses** | Chosen. It needs no state. An honest epoch reaches that bit after 524,288 recoveries of one account |
+| A clone sets one bit of the credential epoch, which production refuses | Built first, since it needs no state. It missed a trial on a copy of the archive, which needs no `--clone` |
+| **A node refuses a credential of a later incarnation than the cluster's** | Chosen. A group shard that a recovery has skipped does not know the incarnation, so its node answers `UNAVAILABLE` once and asks the account's shard. After production's own next restore such a credential is accepted, but is then below every new count and epoch |
 
 The ledger entry records the minimum that was in force, because a replay runs in a later incarnation and must give the same count.
 A device stores its 32 latest revocations and lists the devices once after a restore. We first meant to compare its count with that of the restore's record,
 but a device would then stop although the help desk had repeated the revocation, and a thief can push that record out of the log.
 
 ## Our first version's regressions
-A second tester found four within 15 minutes. Issuance read the ledger's `clone_id` and verification the topology, so production that was restored from a clone's backup refused its own credentials. Both now follow the ledger.
+A second tester found four within 15 minutes. Issuance read the ledger's `clone_id` and verification the topology, so production that was restored from a clone's backup refused its own credentials.
 The npm package and the console compared counts as doubles, and the simulator took a theft's index for its count. A repeated revocation had a higher count, so a sibling reported the device as linked and revoked again.
 
 ## What remains
-The count is raised only by a restore at cluster version 4, and a trial restore of 0.3.0 marked nothing. A credential from before the upgrade can still do this harm.
-A cluster that was restored from a clone's backup accepts the credentials of any clone.
+The count is raised only by a restore at cluster version 4. A credential of a revocation that an earlier restore has lost can still do this harm, until the next restore.
 
 ## Tests
 `TestFaultCredentialOfALostRevocationSurvivesTheNextOne`, `TestFaultCredentialOfACloneSurvivesARevocation`, `TestFaultCredentialOfACloneBlocksTheRefresh`,
-`TestFaultNextRevocationHidesALostOneFromASibling` and `TestFaultRestartHidesALostReport` failed before the change, with passing controls. `TestLedgerReplaysARevocationFromAfterAnEarlierRestore` covers the replay.
+`TestFaultCredentialOfATrialOnACopiedArchiveSurvivesARevocation`, `TestFaultNextRevocationHidesALostOneFromASibling` and `TestFaultRestartHidesALostReport` failed before the change, with passing controls. `TestLedgerReplaysARevocationFromAfterAnEarlierRestore` covers the replay.

@@ -3,6 +3,9 @@
 package operator
 
 import (
+	"os"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,4 +96,39 @@ func TestFaultCredentialOfACloneBlocksTheRefresh(t *testing.T) {
 			t.Errorf("the revocation is not done after 60 s: %v\n%s", err, output)
 		}
 	})
+}
+
+func (c *cluster) recoverCopyOfArchive() *cluster {
+	t := c.t
+	c.waitForBackup()
+	trial := c.createOtherSite()
+	for _, id := range trial.listNodes() {
+		text := string(harness.ReadFile(t, trial.getConfigPath(id)))
+		harness.WriteFile(t, trial.getConfigPath(id), strings.ReplaceAll(text, c.buildPath("config/archive"), trial.buildPath("config/archive")))
+	}
+	_, err := os.Stat(trial.buildPath("config/archive/objects"))
+	harness.RequireSuccess(t, "find the copy of the archive", err)
+	trial.startNodes(trial.listNodes()...)
+	trial.recoverShards()
+	trial.waitUntilHealthy()
+	return trial
+}
+
+// P3, P8. A trial on a copy of the archive fences nothing, so it needs no --clone. It revokes the tablet, and the count
+// of the laptop's next credential is above any of production.
+func TestFaultCredentialOfATrialOnACopiedArchiveSurvivesARevocation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	s := c.prepareTheft("kofi")
+	tablet := s.phone.linkDevice("tablet")
+	tablet.closeDevice()
+	thief := s.stealLaptop()
+	trial := c.recoverCopyOfArchive()
+	secrets := s.laptop.useStoreCopy(trial.addresses, func(copied *application) {
+		harness.RequireSuccess(t, "revoke the tablet", copied.revokeDevice(tablet.ID()))
+	})
+	trial.signalNodes(syscall.SIGKILL, trial.listNodes()...)
+	thief.readLog(s.laptop, secrets.DeviceKey)
+	t.Log("the thief's commit returned", thief.commitLeaf(s.laptop, secrets))
+	s.expectSecrecyAfterReport(thief)
 }

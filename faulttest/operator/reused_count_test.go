@@ -5,9 +5,7 @@ package operator
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -143,7 +141,7 @@ func (g *followedGroup) commitLeaf(sender *application, secrets *engine.Secrets)
 	response, err := sender.callGroup(secrets.DeviceKey, g.id, &korvelv1.Request{Body: &korvelv1.Request_Commit{Commit: commit}})
 	if sequence := response.GetCommit().GetSequence(); sequence != 0 {
 		g.state, g.sequence = committed.Group, sequence
-	} else if korvelv1.GetErrorCode(err) != korvelv1.Error_STALE_CREDENTIAL && !strings.Contains(fmt.Sprint(err), "a clone of this cluster") {
+	} else if korvelv1.GetErrorCode(err) != korvelv1.Error_STALE_CREDENTIAL {
 		sender.t.Fatalf("the thief's commit returned %v, %v", response, err)
 	}
 	return err

@@ -11,12 +11,6 @@ import (
 // A clone has the keys of production and a later incarnation, as a recovery that has replaced production does.
 // Only State.clone_id tells them apart. It is in every receipt's MAC, so a clone's receipts fence no other cluster.
 
-// IsClone reports whether reader is a shard of a clone, or was restored from one.
-func IsClone(reader shard.Reader) bool { return readState(reader).CloneId != 0 }
-
-// HasServedClone reports whether this node has led a shard for which IsClone holds.
-func (g *Guards) HasServedClone() bool { return g.hasServedClone.Load() }
-
 // HasOtherTrialReceipt reports whether a device with receipts has used a clone other than the cluster of replica.
 // Its cursors are then ahead of every record, so it must not be served until a later resume of all shards.
 func HasOtherTrialReceipt(replica shard.Replica, receipts []*korvelv1.HistoryReceipt) bool {

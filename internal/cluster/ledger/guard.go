@@ -23,10 +23,10 @@ const (
 
 // Guards is what the shards of one node share.
 type Guards struct {
-	receiptKey     receiptKey
-	forwarder      receiptForwarder
-	fencedCount    atomic.Int64
-	hasServedClone atomic.Bool
+	receiptKey  receiptKey
+	forwarder   receiptForwarder
+	fencedCount atomic.Int64
+	incarnation atomic.Uint64
 }
 
 // NewGuards returns the Guards of a node. secret is the same on all nodes.
@@ -35,6 +35,17 @@ func NewGuards(secret []byte) *Guards {
 	g := &Guards{forwarder: receiptForwarder{queues: queues}}
 	g.SetReceiptSecret(secret)
 	return g
+}
+
+// GetIncarnation returns the latest incarnation that the cluster is known to have had. A recovery tells only the
+// account shards and those that it rolls back.
+func (g *Guards) GetIncarnation() uint64 { return g.incarnation.Load() }
+
+// RaiseIncarnation records that a shard has had incarnation.
+func (g *Guards) RaiseIncarnation(incarnation uint64) {
+	for known := g.incarnation.Load(); known < incarnation && !g.incarnation.CompareAndSwap(known, incarnation); {
+		known = g.incarnation.Load()
+	}
 }
 
 // WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the
@@ -262,9 +273,7 @@ func (g *guard) serveUntilFenced(ctx context.Context, state *ledgerpb.State) {
 	if !state.UsesArchive && !g.checkLegacyCopies(ctx, state) {
 		return
 	}
-	if state.CloneId != 0 {
-		g.hasServedClone.Store(true)
-	}
+	g.RaiseIncarnation(korvelv1.GetIncarnation(state.Position))
 	current := newArchival(ctx, g, state.CloneId)
 	g.archival.Store(current)
 	if (!state.UsesArchive || !state.IsReplicated) && current.archiveFirstPosition() != nil || g.startRun(ctx) != nil {

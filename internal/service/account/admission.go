@@ -2,6 +2,7 @@ package account
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"strings"
 	"time"
@@ -154,6 +155,9 @@ func (a *Admitter) admitKeyPackage(
 	}
 	leaf := keyPackage.Leaf
 	issued, err := a.KeySet.VerifyLeaf(leaf.Credential.Identity, leaf.SignatureKey)
+	if refusal, found := errors.AsType[*korvelv1.Error](err); found {
+		return nil, 0, refusal
+	}
 	switch {
 	case err != nil:
 		return nil, 0, newInvalidError("key_package: %v", err)

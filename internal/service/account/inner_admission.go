@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -30,14 +29,13 @@ type InnerSnapshot struct {
 	// devices holds the active and the linking devices by their keys.
 	devices    map[string]*accountpb.DeviceRow
 	shardState *accountpb.ShardState
-	isClone    bool
 }
 
 // ReadInnerSnapshot copies what admission needs, so that it can run without a lock.
 func ReadInnerSnapshot(reader shard.Reader, caller *servicepb.Caller) *InnerSnapshot {
 	snapshot := &InnerSnapshot{
 		caller, GetAccount(reader, caller.User), GetInnerGroup(reader, caller.User), map[string]*accountpb.DeviceRow{},
-		GetShardState(reader), ledger.IsClone(reader),
+		GetShardState(reader),
 	}
 	for _, key := range slices.Concat(snapshot.account.GetActiveKeys(), snapshot.account.GetLinkingKeys()) {
 		snapshot.devices[string(key)] = getDevice(reader, caller.User, key)
@@ -261,9 +259,6 @@ func (s *InnerSnapshot) buildTransition(public *mls.PublicGroup, body, groupInfo
 		CredentialEpoch: max(s.account.GetCredentialEpoch(), korvelv1.ComputeIncarnationStart(s.shardState.Incarnation)) + 1,
 		RevocationCount: s.account.GetRevocationCount(), Body: body,
 		Group: &accountpb.InnerGroup{PublicState: public.MarshalState(), TreeSnapshot: treeSnapshot, GroupInfo: groupInfo},
-	}
-	if s.isClone {
-		transition.CredentialEpoch |= korvelv1.CloneEpochFlag
 	}
 	err = public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
 		transition.LeafKeys = append(transition.LeafKeys, leaf.SignatureKey)

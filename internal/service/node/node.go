@@ -18,6 +18,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/cluster/archive"
 	"korvel.example/korvel/internal/cluster/env"
@@ -59,6 +60,7 @@ type node struct {
 	serveErrors        chan error
 	heapTuner          heapTuner
 	guards             *ledger.Guards
+	verifier           *credentialVerifier
 	archive            *archive.Archive // nil on a gateway-only node
 	issuerPollRequests chan struct{}
 }
@@ -118,6 +120,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment, 
 	}
 	defer listener.Close()
 	n.guards = ledger.NewGuards(n.secrets.Load().keys.GetReceiptSecret())
+	n.verifier = &credentialVerifier{secretStore: &n.secrets, guards: n.guards, lookups: make(chan *credential.Credential, 1)}
 	if !config.GatewayOnly {
 		if n.archive, err = config.openArchive(environment, n.secrets.Load().keys); err != nil {
 			return err
@@ -151,6 +154,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment, 
 		return err
 	}
 	go n.heapTuner.run(ctx)
+	go n.verifier.runLookups(ctx, n.member.Router())
 	n.startIssuerListExchange(ctx)
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
 	return n.waitForExit(ctx, reloads)
@@ -261,9 +265,9 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	if n.config.GatewayOnly {
 		return nil
 	}
-	publisher, policy, verifier := &push.Publisher{}, n.config.Service, credentialVerifier{&n.secrets, n.guards.HasServedClone}
+	publisher, policy := &push.Publisher{}, n.config.Service
 	accounts := accountservice.Config{
-		Issuer: &n.secrets, KeySet: verifier, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,
+		Issuer: &n.secrets, KeySet: n.verifier, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
@@ -275,7 +279,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	groups := groupservice.Config{
 		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
 		SelectOfflineGroups: publisher.SelectOfflineGroups,
-		IssuerKeys:          verifier, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		IssuerKeys:          n.verifier, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SignVoucher: n.secrets.SignVoucher, RequestIssuerKeys: n.requestIssuerPoll,
 		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
 		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,

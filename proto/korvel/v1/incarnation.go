@@ -3,9 +3,6 @@ package korvelv1
 // incarnationShift leaves each incarnation about 69 billion values of a counter.
 const incarnationShift = 36
 
-// CloneEpochFlag is set in the epoch of each credential that a clone issues. Production refuses those.
-const CloneEpochFlag = 1 << (incarnationShift - 1)
-
 // GetIncarnation returns the incarnation in the high bits of a sequence, a membership version, a revocation count or a
 // credential epoch. It is zero until the first restore, and each restore raises it.
 func GetIncarnation(counter uint64) uint64 { return counter >> incarnationShift }
