@@ -17,6 +17,8 @@ import (
 const (
 	recoveryHoldDuration     = 7 * 24 * time.Hour
 	recoveryApprovalLifetime = time.Hour
+	// maxApprovalLead bounds how long an approval from a fast clock prevents its replacement.
+	maxApprovalLead = 30 * time.Second
 	// firstHoldFormatVersion keeps the result of a command that an earlier release has logged.
 	firstHoldFormatVersion = 3
 	// noHoldClockMs is the end of the hold in an account whose revocations include no report.
@@ -105,6 +107,8 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 	}
 	if err != nil {
 		return err
+	} else if lead := time.Duration(command.RequestedUnixMs-e.unixMs) * time.Millisecond; command.RequestedUnixMs > e.unixMs+maxApprovalLead.Milliseconds() {
+		return newInvalidError("requested_unix_ms is %s ahead of the service, the limit is %s: correct this computer's clock", lead, maxApprovalLead)
 	}
 	isOwn := func(approval *accountpb.RecoveryApproval) bool {
 		return bytes.Equal(approval.ApproverKey, e.caller.DeviceKey) && approval.Organization == organization
