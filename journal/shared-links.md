@@ -37,6 +37,17 @@ Each figure is one worker on 14.5 Mbit/s, about 87% used, in one of two runs. Or
 We chose the last. The two before it gain more, but would also slow the failover of every client on a long route or a busy machine. A ping that waits 0.7 s already made the client dial.
 The longer timeouts and the postponed return were not separated in a valid run.
 
+Two more runs gave each of six organizations both builds, with the same plan and link. The link's limit ends with the traffic, so a p99 of 19 s means that those deliveries waited until then.
+
+| Before, after | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Unknown outcomes | 11,006; 5,290 | 8,742; 1,038 | 10,488; 4,698 | 7,506; 1,303 | 7,178; 2,378 | 14,224; 5,684 |
+| Connections that timed out | 1,079; 820 | 907; 119 | 1,221; 839 | 800; 145 | 937; 327 | 1,114; 926 |
+| Acknowledgement p50 in the median second, ms | 647; 336 | 352; 172 | 983; 344 | 344; 168 | 352; 178 | 1,704; 352 |
+| Delivery p99 in the median second, s | 20; 19 | 19; 2.2 | 20; 19 | 19; 2.2 | 19; 10 | 19; 19 |
+
+A seventh organization had the same limit and no stall, and a p99 under 0.5 s with both builds. So the lost zone alone did not start the loop. At 16 Mbit/s, three workers of each build showed no clear difference.
+
 **The cost.** After two late pings, a client leaves a dead node after 5 s instead of 0.7 s, for a minute, and returns to its preferred node up to a minute later. A revocation keeps the short timeouts.
 
 ## What went wrong
@@ -49,5 +60,5 @@ The longer timeouts and the postponed return were not separated in a valid run.
 
 ## Open
 
-**This is a mitigation.** At 87% no option brought the delivery p99 of most workers under 10 s by the end, not even the bound: some connections are silent for over 5 s. The link needs fewer losses, and so less data in flight.
+**This is a mitigation.** At 87% half of the workers had not recovered by the end, nor had those with the bound: some connections are silent for over 5 s. The link needs fewer losses, and so less data in flight.
 Each connection's window starts at 24 KB, or 3 s of its share of such a link, and the gateway does not know which connections share one.
