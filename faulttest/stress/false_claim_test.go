@@ -45,7 +45,9 @@ func (e *env) submitFalseUpload(secrets *de.Secrets, generation uint32, ref []by
 		ref = batch.KeyPackages[0].Ref()
 	}
 	upload := &kv.UploadKeyPackagesRequest{Upload: encodeUpload(epoch, generation, ref), KeyPackages: [][]byte{batch.KeyPackages[0].Marshal()}}
-	_, err = e.OpenSession(secrets.User, secrets.DeviceKey).Call(e.ctx, &kv.Request{Body: &kv.Request_UploadKeyPackages{UploadKeyPackages: upload}})
+	session := e.OpenSession(secrets.User, secrets.DeviceKey)
+	defer session.Close()
+	_, err = session.Call(e.ctx, &kv.Request{Body: &kv.Request_UploadKeyPackages{UploadKeyPackages: upload}})
 	if err != nil {
 		e.t.Logf("the upload is refused: %v", err)
 	}

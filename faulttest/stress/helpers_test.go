@@ -35,7 +35,9 @@ func (e *env) steal(d *dev) *stolen.Device {
 
 func (e *env) decrypts(thief *stolen.Device, reader *dev, id de.GroupID, position de.Position) bool {
 	e.t.Helper()
-	records, err := audit.FetchGroupLog(e.ctx, e.OpenSession(reader.User(), reader.PrivateKey()), id[:], 0)
+	session := e.OpenSession(reader.User(), reader.PrivateKey())
+	defer session.Close() // Beyond a node's limit, the sessions of one device keep replacing each other.
+	records, err := audit.FetchGroupLog(e.ctx, session, id[:], 0)
 	e.ok(err)
 	exposure, err := thief.ReadGroupLog(id[:], records, nil)
 	e.ok(err)
