@@ -28,5 +28,8 @@ The same copy covers the accounts of earlier releases. Until it has arrived, the
   and the name is then learnt at the next sign-in, like any other rename. Recording it after the outage was not built: by then the name may have passed on, which is the same bug.
 - Treating a new cluster as complete from the start. An empty shard cannot tell whether the others were created by an earlier release.
 
+## Marking a former holder
+A revocation records a new name, and marks its former holders in the background. That had a timeout of a minute but one attempt, which an overloaded or unreachable shard ended earlier. It now retries for that minute while the replica leads.
+
 ## Result
 By calculation, one unavailable shard of N blocks about 2/N of enrolments, or 3/N for names with capitals, instead of all. The others take 500 ms longer.

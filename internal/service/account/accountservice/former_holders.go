@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/servicepb"
 )
@@ -20,11 +21,15 @@ func (c deviceCall) claimName(ctx context.Context, signIn *servicepb.VerifiedSig
 	return c.markFormerHolders(ctx, entries, signIn)
 }
 
-// claimNameInBackground outlives the caller's request. After a failure, both accounts hold the name.
+// claimNameInBackground outlives the caller's request, and retries while this replica leads. After a failure, both accounts hold the name.
 func (c deviceCall) claimNameInBackground(signIn *servicepb.VerifiedSignIn) {
 	ctx, cancel := context.WithTimeout(context.Background(), claimNameTimeout)
 	defer cancel()
+	leaderContext := c.replica.LeaderContext()
 	err := c.claimName(ctx, signIn)
+	for err != nil && ctx.Err() == nil && leaderContext != nil && shard.SleepContext(leaderContext, retryInterval) {
+		err = c.claimName(ctx, signIn)
+	}
 	if err != nil {
 		c.config.Logger.Warn("former holders of a name were not marked", "user", c.caller.User, "error", err)
 	}
