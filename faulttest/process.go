@@ -25,7 +25,10 @@ const secondRelease = "5203d39"
 const thirdRelease = "1e6e5133"
 
 // productDirectories has the packages outside faulttest whose TestFault functions share the harness of their other tests.
-var productDirectories = map[string]string{"engine": "./internal/engine", "simcluster": "./internal/sim/simcluster", "web": "./web"}
+var productDirectories = map[string]string{
+	"accountservice": "./internal/service/account/accountservice", "engine": "./internal/engine",
+	"simcluster": "./internal/sim/simcluster", "web": "./web",
+}
 
 // buildTests builds the programs and test binaries into directory, and returns each test's PACKAGE/TEST name.
 func buildTests(ctx context.Context, directory string) (names []string, err error) {
