@@ -36,6 +36,8 @@ Reads need no signature, since a gateway can make them with its certificate.
 
 - A gateway supplies the lists from which an administrator chooses, such as a review's entries. For a review it can also pass off an earlier revoked device as a later one of the same name:
   a decision may itself revoke a namesake, so later ones cannot count as ambiguous.
+  Counting them passes `TestFaultGatewayRedirectsAReview`, and was reverted: a thief who gives a linked device the stolen one's name would stop the decision after its revocations, before it removes the added members.
+  The account would have to record which review has revoked a device.
 - A gateway can delay or repeat a signed request for as long as the sign-in counts, which has no second effect. Between two computers, the order of approvals is only as good as their clocks.
 - A sibling's approval has no such order: its token does not name the approving device, and each device has an approval of its own. `TestFaultGatewayRepeatsASiblingsApproval` shows both repetitions.
   Ordering by the token's time was not built: a gateway can file the first approval under another sibling before the correction exists. One approval for all siblings would let a thief's device cancel the owner's.

@@ -244,11 +244,13 @@ func (f *fixture) enrolDevice(action korvelv1.SignIn_Action) *testDevice {
 	return device
 }
 
-func (f *fixture) linkDevice(sibling *testDevice) *testDevice {
+func (f *fixture) linkDevice(sibling *testDevice) *testDevice { return f.linkNamedDevice(sibling, "") }
+
+func (f *fixture) linkNamedDevice(sibling *testDevice, name string) *testDevice {
 	device := newTestDevice()
 	join := mustSucceed(virtualclient.CreateJoinRequest(device.privateKey))
 	link := &korvelv1.RequestLinkRequest{
-		SignIn: buildSignIn(testUser, korvelv1.SignIn_LINK, device), KeyPackage: join.KeyPackage.Marshal(),
+		SignIn: buildSignIn(testUser, korvelv1.SignIn_LINK, device), KeyPackage: join.KeyPackage.Marshal(), DeviceName: name,
 	}
 	f.callService(device, &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: link}}, 0)
 	getLink := &korvelv1.Request{Body: &korvelv1.Request_GetLink{GetLink: &korvelv1.GetLinkRequest{}}}
