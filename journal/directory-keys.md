@@ -30,6 +30,8 @@ The same copy covers the accounts of earlier releases. Until it has arrived, the
 
 ## Marking a former holder
 A revocation records a new name, and marks its former holders in the background. That had a timeout of a minute but one attempt, which an overloaded or unreachable shard ended earlier. It now retries for that minute while the replica leads.
+After a longer outage both accounts hold the name (`TestFaultOutageLeavesTwoHoldersOfAName`). I tried marking within the revocation's 2 s, and otherwise recording no name. The name then has one holder, but the wrong one,
+also after an outage of 30 s. A fix needs a replicated record of the pending mark, which a new leader resumes and a later holder of the name cancels.
 
 ## Result
 By calculation, one unavailable shard of N blocks about 2/N of enrolments, or 3/N for names with capitals, instead of all. The others take 500 ms longer.
