@@ -133,3 +133,9 @@ func (d *Device) ExtendTransferWait(timeout time.Duration) { d.account.ExtendTra
 
 // SyncEpochs returns once the device has every derivation epoch that it can still get.
 func (d *Device) SyncEpochs(ctx context.Context) error { return d.account.SyncEpochs(ctx) }
+
+// QueueAccountPush does what the transport does with a pushed update.
+func (d *Device) QueueAccountPush(update *korvelv1.AccountUpdate) { d.account.HandlePush(update) }
+
+// HasPendingRevocation reports whether the device knows a revocation that is not done.
+func (d *Device) HasPendingRevocation() bool { return d.account.HasPendingRevocation() }

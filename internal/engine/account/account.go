@@ -223,8 +223,12 @@ func (a *Account) GetIndexEntry(id api.GroupID) (entry *korvelv1.Membership, ver
 	return a.groups.GetView(id).Membership, a.stored.MembershipVersion
 }
 
-// HandleConnect precedes each connection.
+// HandleConnect precedes each connection. It drops the previous one's unapplied pushes, because a restore may have lost
+// what they report. The sync that follows the authentication replaces them.
 func (a *Account) HandleConnect() {
+	a.pushMutex.Lock()
+	a.pushes = nil
+	a.pushMutex.Unlock()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.restartEpochsDeadline()
