@@ -58,9 +58,11 @@ func (c *cluster) startForger(issuer *credential.Issuer, storeName string) *forg
 }
 
 // forgeLeaf keeps the real epoch ID. Its credential epoch makes the owner's resync invalid (I3).
+// It is the last epoch of the incarnation, because the service refuses those of later incarnations.
 func (f *forger) forgeLeaf() mls.LeafOptions {
 	key, claims := ciphersuite.Default().GenerateSigningKey(), grouptest.Must(credential.Parse(f.secrets.Keyring.Current().Credential()))
-	claims.Epoch, claims.SigningKey, claims.EscrowKey = 1<<62, key.Public, nil
+	lastEpoch := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(claims.Epoch)+1) - 1
+	claims.Epoch, claims.SigningKey, claims.EscrowKey = lastEpoch, key.Public, nil
 	return mls.LeafOptions{Credential: mls.NewBasicCredential(grouptest.Must(f.issuer.Issue(*claims)).Marshal()), SignatureKey: key}
 }
 
@@ -229,6 +231,9 @@ func TestRestoreKeepsTheDistrust(t *testing.T) {
 	}
 	bob.openDevice()
 	harness.RequireSuccess(t, "rejoin", bob.Sync(bob.createContext()))
+	bob.closeDevice()
+	asBob = c.startForger(asBob.issuer, "bob-phone") // The restore began a new incarnation.
+	bob.openDevice()
 	c.expectForgeryRefusal("an external commit", asBob.replaceLeaf(group))
 	ama.expectMessage(group, bob.sendMessages(group, "from the real user")[0])
 }
