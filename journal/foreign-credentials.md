@@ -33,6 +33,7 @@ The npm package and the console compared counts as doubles, and the simulator to
 
 ## What remains
 The count is raised only by a restore at cluster version 4. A credential of a revocation that an earlier restore has lost can still do this harm, until the next restore.
+By reading, a device with the SDK of 0.3.0 misses a lost revocation if another one precedes its next connection.
 
 ## Tests
 `TestFaultCredentialOfALostRevocationSurvivesTheNextOne`, `TestFaultCredentialOfACloneSurvivesARevocation`, `TestFaultCredentialOfACloneBlocksTheRefresh`,

@@ -53,6 +53,9 @@ func (a *Account) ReportDeviceChanges(ctx context.Context) error {
 	events := make([]inbox.Event, len(changes))
 	for index, change := range changes {
 		events[index] = buildDeviceEvent(change)
+		if change.IsRevocation { // The account keeps no status of an earlier revocation that is done.
+			a.recordSeenRevocation(change.Device.Key, false)
+		}
 	}
 	// One transaction has the events and the row that says that they are reported.
 	a.config.Publish([]store.Change{persist.EncodeChange(persist.AccountKey, a.stored)}, events)

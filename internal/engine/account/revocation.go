@@ -99,7 +99,7 @@ func (a *Account) applyRevocationStatus(status *korvelv1.RevocationStatus) (need
 	if isNewer {
 		a.revocations[credential.DeviceID(status.DeviceKey)] = status
 	}
-	return a.recordSeenRevocation(status)
+	return a.recordSeenRevocation(status.DeviceKey, status.IsReported)
 }
 
 func (a *Account) getRevocationStatus(id credential.DeviceID) *korvelv1.RevocationStatus {

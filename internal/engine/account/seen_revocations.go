@@ -26,16 +26,16 @@ func (a *Account) findSeenRevocation(deviceKey []byte) *storepb.SeenRevocation {
 	return nil
 }
 
-func (a *Account) recordSeenRevocation(status *korvelv1.RevocationStatus) (needsSave bool) {
-	seen := a.findSeenRevocation(status.DeviceKey)
+func (a *Account) recordSeenRevocation(deviceKey []byte, isReported bool) (needsSave bool) {
+	seen := a.findSeenRevocation(deviceKey)
 	if seen == nil {
-		seen = &storepb.SeenRevocation{DeviceKey: bytes.Clone(status.DeviceKey), Incarnation: korvelv1.GetIncarnation(a.stored.Sequence)}
+		seen = &storepb.SeenRevocation{DeviceKey: bytes.Clone(deviceKey), Incarnation: korvelv1.GetIncarnation(a.stored.Sequence)}
 		kept := a.stored.SeenRevocations[max(0, len(a.stored.SeenRevocations)-maxSeenRevocations+1):]
 		a.stored.SeenRevocations = append(kept, seen)
-	} else if seen.IsReported || !status.IsReported {
+	} else if seen.IsReported || !isReported {
 		return false
 	}
-	seen.IsReported = status.IsReported
+	seen.IsReported = isReported
 	return true
 }
 

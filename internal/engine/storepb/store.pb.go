@@ -108,7 +108,7 @@ type Account struct {
 	IsEnrolmentIncomplete bool `protobuf:"varint,79,opt,name=is_enrolment_incomplete,json=isEnrolmentIncomplete,proto3" json:"is_enrolment_incomplete,omitempty"`
 	// Absent before release 0.4.0.
 	ReportedDevices *ReportedDevices `protobuf:"bytes,240,opt,name=reported_devices,json=reportedDevices,proto3" json:"reported_devices,omitempty"`
-	// The latest revocations of which the device has had a status, oldest first.
+	// The latest revocations of which the device has had a status or an event, oldest first.
 	SeenRevocations []*SeenRevocation `protobuf:"bytes,241,rep,name=seen_revocations,json=seenRevocations,proto3" json:"seen_revocations,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
