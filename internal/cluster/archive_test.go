@@ -94,6 +94,12 @@ func (c *testCluster) waitForReason(reason string) {
 	})
 }
 
+// waitForFailedWrite returns once FailsAfterWrite has started the outage, which the test can end only then.
+func (c *testCluster) waitForFailedWrite() {
+	c.t.Helper()
+	waitUntil(c.t, "a write with an unknown outcome", func() (bool, any) { return c.archive.IsUnavailable.Load(), lazyStatus{c} })
+}
+
 // waitForRunningVoters does not need a healthy archive.
 func (c *testCluster) waitForRunningVoters() {
 	c.t.Helper()
@@ -175,6 +181,7 @@ func TestStartChunkWithAnUnknownOutcomeIsFollowedByAnother(t *testing.T) {
 	c.cutPower(firstNodes...)
 	c.archive.FailsAfterWrite.Store(true)
 	c.startNodes(firstNodes...)
+	c.waitForFailedWrite() // The wait reason can precede it, while a node's replicas wait for each other.
 	c.waitForReason("waiting for the archive")
 	c.archive.IsUnavailable.Store(false)
 	w.waitForProgress()

@@ -73,6 +73,7 @@ func TestArchiveHasEveryEntryAfterOutagesAndLeaderChanges(t *testing.T) {
 	w.waitForAppends(100)
 	w.cancel()
 	w.clients.Wait()
+	c.waitForFailedWrite()
 	leader := c.findLeader(accountShard)
 	c.killNode(leader)
 	c.archive.IsUnavailable.Store(false)
