@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/wal"
 )
 
 // damageFunc damages the file at path.
@@ -31,10 +33,36 @@ func readFile(disk vfs.FS, path string) ([]byte, error) {
 	return contents, errors.Join(err, file.Close())
 }
 
-// flipBit returns a damageFunc that inverts one bit of the byte at selectOffset(file size).
+// readUsedBytes is readFile, but omits what follows the last record in a recycled log segment, where damage has no effect.
+func readUsedBytes(disk vfs.FS, path string) ([]byte, error) {
+	if !strings.HasSuffix(path, ".wal") {
+		return readFile(disk, path)
+	}
+	const segmentHeaderBytes = 32
+	scratch, records := vfs.NewMem(), wal.Batch{}
+	if err := errors.Join(scratch.MkdirAll(disk.PathDir(path), 0o700), vfs.CopyAcrossFS(disk, path, scratch, path)); err != nil {
+		return nil, err
+	}
+	contents, err := readFile(scratch, path)
+	if err != nil {
+		return nil, err
+	}
+	log, err := wal.Open(scratch, disk.PathDir(path), len(contents), func(_ uint64, record []byte) error {
+		records.AppendRecord(nil, record)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	} else if records.Len() == 0 {
+		return nil, errors.Join(fs.ErrNotExist, log.Close())
+	}
+	return contents[:segmentHeaderBytes+records.Len()], log.Close()
+}
+
+// flipBit returns a damageFunc that inverts one bit of the byte at selectOffset(used size of the file).
 func flipBit(selectOffset func(size int) int) damageFunc {
 	return func(disk vfs.FS, path string) error {
-		contents, err := readFile(disk, path)
+		contents, err := readUsedBytes(disk, path)
 		if err != nil {
 			return err
 		}
@@ -55,7 +83,7 @@ var (
 )
 
 func truncateFile(disk vfs.FS, path string) error {
-	contents, err := readFile(disk, path)
+	contents, err := readUsedBytes(disk, path)
 	if err != nil {
 		return err
 	}
@@ -123,9 +151,9 @@ type damageCase struct {
 	damage               damageFunc
 }
 
-// damageFiles returns when each matching file has been damaged once. A running node creates and deletes
+// damageFiles returns the sorted paths when each matching file has been damaged once. A running node creates and deletes
 // files meanwhile.
-func (d damageCase) damageFiles(c *testCluster, id shard.NodeID) {
+func (d damageCase) damageFiles(c *testCluster, id shard.NodeID) []string {
 	damaged := map[string]bool{}
 	waitUntil(c.t, "damage to every file that matches "+d.pattern, func() (bool, any) {
 		intact := slices.DeleteFunc(c.listFiles(id, d.pattern), func(path string) bool { return damaged[path] })
@@ -142,6 +170,27 @@ func (d damageCase) damageFiles(c *testCluster, id shard.NodeID) {
 		node := c.machines[id].node
 		return isComplete || len(damaged) > 0 && (node == nil || len(node.Failed()) > 0), intact
 	})
+	return slices.Sorted(maps.Keys(damaged))
+}
+
+// waitForLogFailure damages the log again if a truncation drops all damaged segments before the node has read one.
+func (d damageCase) waitForLogFailure(c *testCluster, id shard.NodeID, damagedPaths []string) {
+	waitUntil(c.t, "the failure of a node with a damaged log", func() (bool, any) {
+		node := c.machines[id].node
+		if len(node.Failed()) == 0 && !slices.Contains(c.listFiles(id, d.pattern), slices.Max(damagedPaths)) {
+			damagedPaths = d.damageFiles(c, id)
+		}
+		return len(node.Failed()) > 0, damagedPaths
+	})
+}
+
+// getQuarantinedLogName returns what a start quarantines if each segment of the log has a damaged record. If truncation
+// has left one segment, the damage ends it as a torn write does: the log opens, and the high-water mark reveals the loss.
+func getQuarantinedLogName(segmentPaths []string) string {
+	if len(segmentPaths) == 1 {
+		return path.Base(segmentPaths[0])
+	}
+	return "log"
 }
 
 var damageCases = map[string]damageCase{
@@ -178,13 +227,18 @@ func TestDamageEndsInQuarantineAndRebuild(t *testing.T) {
 				if !isRunning {
 					c.killNode(2)
 				}
-				test.damageFiles(c, 2)
+				damagedPaths, quarantined := test.damageFiles(c, 2), test.quarantined
+				if quarantined == "log" && isRunning {
+					test.waitForLogFailure(c, 2, damagedPaths)
+				} else if quarantined == "log" && name != "log header" {
+					quarantined = getQuarantinedLogName(damagedPaths)
+				}
 				if isRunning && !strings.HasSuffix(test.quarantined, ".json") {
 					c.waitForNodeFailure(2)
 					c.killNode(2)
 				}
 				isQuarantined := func() (bool, any) {
-					return len(c.listFiles(2, "quarantine-*-"+test.quarantined)) > 0, c.listFiles(2, "*")
+					return len(c.listFiles(2, "quarantine-*-"+quarantined)) > 0, c.listFiles(2, "*")
 				}
 				if c.machines[2].node == nil {
 					c.startNode(2)
@@ -193,7 +247,7 @@ func TestDamageEndsInQuarantineAndRebuild(t *testing.T) {
 				}
 				c.restartUntilHealthy(2)
 				if found, paths := isQuarantined(); !found {
-					t.Errorf("the cluster is healthy with %v, expected a quarantined %s", paths, test.quarantined)
+					t.Errorf("the cluster is healthy with %v, expected a quarantined %s", paths, quarantined)
 				}
 				waitUntil(t, "every value on node 2", func() (bool, any) {
 					valueCount := c.countValues(2)

@@ -243,11 +243,15 @@ func TestCorruptFilesAreQuarantinedAndRebuilt(t *testing.T) {
 			w.waitForTruncation()
 			c.killNode(2)
 			corruptFiles(t, c.machines[2].disk, "/data/"+directory, suffix)
+			quarantined := directory
+			if directory == "log" {
+				quarantined = getQuarantinedLogName(c.listFiles(2, "log/*.wal"))
+			}
 			c.startNode(2)
 			w.stopAndVerify()
 			names, err := c.machines[2].disk.List("/data")
-			if err != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, "-"+directory) }) {
-				t.Errorf("the data directory has %v (error %v), expected a quarantined %s", names, err, directory)
+			if err != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, "-"+quarantined) }) {
+				t.Errorf("the data directory has %v (error %v), expected a quarantined %s", names, err, quarantined)
 			}
 		})
 	}
