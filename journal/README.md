@@ -185,6 +185,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [quick-test-tier](quick-test-tier.md): Which tests the README's command runs, and what it costs.
 - [multi-machine-runs](multi-machine-runs.md): What separate machines exposed.
 - [peak](peak.md): The first runs at peak traffic.
+- [fourth-peak-run](fourth-peak-run.md): Two congested data nodes kept half of the revocations pending until the traffic ended.
 - [where-the-time-goes](where-the-time-goes.md): The phases of a revocation at peak traffic, against their limits.
 
 ## Further figures

@@ -128,7 +128,24 @@ One checked run at 7160b8e6, with default settings, on 115 virtual machines for 
 Node 2 was killed from second 200 to 220, and cut off from 249 to 265. A zone of 3 data nodes and 10 gateways was cut off from 279 to 300. The revocation that the kill should have interrupted was reported only at second 240.
 
 **It failed.** 25,976 of 13.8 million calls failed, and two stolen devices reported a gap at their lockout (P7). All 359 revocations were done, the slowest with an online sibling in 10.5 s.
-[Performance](../docs/performance.md#peak-traffic) has their times. The service took 73 cores and sent 3.2 GB/s.
+
+| Measurement | Result | Goal | Floor | Cause of a miss |
+|---|---|---|---|---|
+| Violations | **2** of P7 | 0 | | A stolen device reported a gap at its lockout. The probable [cause](bugs/revoked-device-reported-a-gap.md) is fixed |
+| Failed calls | **25,976** of 13.8 million | 0 | | Half on one starved worker. The others follow the loss of the zone (inferred) |
+| 3,000 groups before any fault: median, maximum (count) | 1.8, **5.4 s** (30) | 2 s | 0.25 s | The last groups wait for one slow committer |
+| 150 groups, the same | 1.2, **6.1 s** (300) | 2 s | 0.19 s | The same |
+| 3,000 groups around the loss of the zone, the same | 4.3, **10.5 s** (6) | 5 s | | The same |
+| After a thief's commits, maximum: 3,000 groups; 150 (count) | 4.8 s (3); **5.1 s** (10) | 5 s | | The same |
+| 150 groups, maximum: a restored sibling; one that returns after 20 s (count) | 3.0 s (5); 22.5 s (5) | | | |
+| Every group usable on an online sibling, 3,000 groups: median, maximum | 6.3, 16 s | | | |
+| The same, maximum: a stale sibling; in 150 groups, a restored one; one that returns | 38; 39; 85 s | | | |
+| The probe's acknowledgement p50, p99, outside the faults | **63 ms, 6.6 s** | 15, 40 ms | 7 ms | The p99 is the backlog after two faults. In a median second before them it was 0.35 s |
+| Its delivery p50, p99 | **209 ms, 8.0 s** | 40, 200 ms | 12 ms | The same, and [batching](../docs/delivery.md#batching) |
+| All devices' acknowledgement p50, p99, outside the faults | **72 ms, 31 s** | | | The same, and starved machines |
+| Normal latency after the zone's cut | **Not in the remaining 60 s.** The median acknowledgement stayed at 5 s, and the probe's at 0.15 s | 10 s | | Devices on the large workers kept losing connections, probably because [their machines' links were full](shared-links.md). Their reconnections overloaded a data node |
+| Server cores | **73** | 40 | 20 | Each gateway reads every shard |
+| Bytes sent | **3.2 GB/s** | 1.5 | 1.1 | Of the bytes to devices, 65% were messages, 20% refreshes and 8% catch-up |
 
 The sources below are each worker's measurements, each node's metrics every 15 s, and `/proc/stat` every 2 s. We recorded neither TCP's counters nor why a connection ended, and that leaves the first cause open.
 
