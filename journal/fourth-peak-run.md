@@ -43,7 +43,10 @@ The 165 revocations of 150 and 3,000 groups with an online sibling that were rep
 | 90% | 4.7; 110 | 3.2; 154 |
 | The last group, mean: waiting for a committer; retries; the accepted request | 51; 66; 1.1 | 46; 55; 2.1 |
 
-Of the five slowest of each size, nine spent 242 to 261 s in retries, in groups of 3 to 155 members. Refreshes are meant to pass a shard's other requests, so this is a defect whatever overloaded the nodes. We did not find out which request failed, nor what changed at second 100.
+Of the five slowest of each size, nine spent 242 to 261 s in retries, in groups of 3 to 155 members.
+On 12 of the 17 sibling workers, 1,594 commits were accepted over 100 s after the device's first attempt in that group. Before that, 12,184 attempts got `OVERLOADED` after a mean of 12 s, 4,998 had an unknown outcome,
+1,127 got `UNAVAILABLE`, and only 601 lost their epoch. In those that we read, the wait for `OVERLOADED` grew from 5 s at second 110 to 20 s from second 166, and the sibling retried at once.
+Refreshes are meant to pass a shard's other requests, so this is a defect whatever overloaded the nodes. We did not find out which queue held them, nor what changed at second 100.
 
 ### The links lost packets
 The tunnels of the gateways dropped 1.4 million packets before any fault. Gateways retransmitted 1.0% of their segments and large workers 1.2%, against 0.05% on small workers and 0.02% on data nodes.
