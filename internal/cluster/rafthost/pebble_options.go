@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,7 +47,7 @@ func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	// A flushable ingestion relies on Pebble's log for durability.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return buildSeparationPolicy(false) }
+	configureValueSeparation(options, func() bool { return false })
 	// Archiving deletes every record, so all tables are dense in tombstones. See journal/segments.md.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// Most values are ciphertext, keys and signatures.
@@ -55,14 +56,30 @@ func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 	return options
 }
 
-// buildSeparationPolicy makes compactions move references instead of message bodies.
+// configureValueSeparation makes compactions move references instead of message bodies.
 // See journal/message-storage.md.
-func buildSeparationPolicy(isDiskLow bool) pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: 0.5}
-	if isDiskLow {
-		policy.TargetGarbageRatio = 0.02
+func configureValueSeparation(options *pebble.Options, isDiskLow func() bool) {
+	// A snapshot's excise leaves virtual tables. Pebble counts their excised values as garbage, but a rewrite of the blob
+	// file keeps them, so it would repeat without end. After a rewrite that frees nothing, the tables must change first.
+	var areRewritesPaused atomic.Bool
+	listener := options.EventListener
+	listener.BlobFileRewriteBegin = func(pebble.BlobFileRewriteInfo) { areRewritesPaused.Store(true) }
+	listener.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) {
+		if info.Err != nil || info.Output.ValueSize < info.Input.ValueSize {
+			areRewritesPaused.Store(false)
+		}
 	}
-	return policy
+	listener.FlushEnd = func(pebble.FlushInfo) { areRewritesPaused.Store(false) }
+	listener.CompactionEnd = func(pebble.CompactionInfo) { areRewritesPaused.Store(false) }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: 0.5}
+		if areRewritesPaused.Load() {
+			policy.TargetGarbageRatio = 1
+		} else if isDiskLow() {
+			policy.TargetGarbageRatio = 0.02
+		}
+		return policy
+	}
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

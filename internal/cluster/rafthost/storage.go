@@ -155,9 +155,7 @@ func (s *storage) openState(replay logReplay, fail func(error)) error {
 		return err
 	}
 	s.options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { s.writeStallCount.Add(1) }
-	s.options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return buildSeparationPolicy(s.disk.isLow.Load())
-	}
+	configureValueSeparation(s.options, func() bool { return s.disk.isLow.Load() })
 	s.db, err = pebble.Open(s.config.getPath(stateDirectoryName), s.options)
 	if err == nil {
 		s.closers = append(s.closers, s.db)
