@@ -190,6 +190,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 
 ## Further figures
 
+- [three-versions](three-versions.md): 0.4.0, 0.3.0 and the baseline on one machine.
 - [baseline](baseline.md): The first working version.
 - [first-release-figures](first-release-figures.md): The figures of 0.1.0.
 - [feature-timings](feature-timings.md): The slowest of the other features.

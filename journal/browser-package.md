@@ -83,7 +83,7 @@ With those workers, three Firefox tests that reload the page or reopen a session
 worker that keeps its Web Lock would explain it. The device's own worker now calls WebCrypto, with 8 slots, so that Go can work while a batch waits.
 
 One run each of `BenchmarkRevocation`, one after another at a load average of about 80, took 48 s in WebAssembly alone and 40 s with WebCrypto and 8 slots,
-with the colleague offline. At that load the difference may be noise. With the colleague online it took 1.1 s. No run was made on an idle machine.
+with the colleague offline. At that load the difference may be noise. With the colleague online it took 1.1 s. [Later runs](three-versions.md#the-browser) on an idle machine took 17 to 18 s with the colleague offline.
 
 ## Size
 

@@ -22,7 +22,7 @@ Twelve revocations of 150 groups, three of them with 25 commits a second, in vir
 
 The time no longer depends on the members. A busy group's other commits wait one round trip of the sibling, instead of an invited member's.
 
-Three alternating pairs of a shortened `headline.toml` compare all of 0.4.0 with 0.3.0, on an idle machine ([figures](../docs/performance.md#revocation)). The slowest of 150 groups fell from 369-579 to 338-387 ms,
+Three alternating pairs of a shortened `headline.toml` compare all of 0.4.0 with 0.3.0, on an idle machine ([later, whole runs](three-versions.md) differ). The slowest of 150 groups fell from 369-579 to 338-387 ms,
 and of 3,000 from 1.29-1.78 to 1.20-1.35 s. The ranges overlap, and the medians for 150 groups are equal: where members answer quickly, a lost hedge costs little.
 
 ## The last groups
