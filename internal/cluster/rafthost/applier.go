@@ -30,9 +30,34 @@ type applier struct {
 	awaitedMark EntryID
 
 	// mutex excludes View while the state or the service's caches change.
-	mutex        sync.RWMutex
+	mutex sync.RWMutex
+	// storageMutex excludes ViewLastBatch while Pebble's state changes. It follows mutex. The remaining
+	// fields are written with both held.
+	storageMutex sync.RWMutex
 	unavailable  error // non-nil once the replica has stopped or its storage has failed
 	restoreCount int
+	// batchStart is non-nil while the commands of a batch execute.
+	batchStart *stateVersion
+}
+
+// stateVersion identifies the state that Pebble has.
+type stateVersion struct{ appliedIndex, cacheVersion uint64 }
+
+func (a *applier) lockState() (unlock func()) {
+	a.mutex.Lock()
+	a.storageMutex.Lock()
+	return func() {
+		a.storageMutex.Unlock()
+		a.mutex.Unlock()
+	}
+}
+
+// getStoredVersion requires either mutex.
+func (a *applier) getStoredVersion() stateVersion {
+	if a.batchStart != nil {
+		return *a.batchStart
+	}
+	return stateVersion{a.state.Applied.Index, a.store.cache.getVersion()}
 }
 
 func (r *replica) startApplier(state appliedState) {
@@ -55,8 +80,7 @@ func (r *replica) startApplier(state appliedState) {
 func (r *replica) stopApplier(deleteData bool) {
 	a := &r.applier
 	a.tasks.push(func() {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
+		defer a.lockState()()
 		a.isDone, a.unavailable = true, errReplicaStopped
 		if !deleteData {
 			return
@@ -71,8 +95,7 @@ func (r *replica) stopApplier(deleteData bool) {
 // succeeded. A failure stops the host.
 func (r *replica) mutateState(mutate func() error) bool {
 	a := &r.applier
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.lockState()()
 	if a.unavailable == nil {
 		if err := mutate(); err != nil {
 			a.unavailable = errReplicaStopped
@@ -85,9 +108,9 @@ func (r *replica) mutateState(mutate func() error) bool {
 func (r *replica) applyEntries(batch *applyBatch) {
 	a := &r.applier
 	if batch.markWrite != nil && !r.waitForDurableMark(batch) {
-		a.mutex.Lock()
+		unlock := a.lockState()
 		a.unavailable = errReplicaStopped
-		a.mutex.Unlock()
+		unlock()
 	}
 	if !r.mutateState(func() error { return r.executeBatch(batch) }) {
 		r.failProposals(batch.proposals, errLeadershipLost)
@@ -110,6 +133,24 @@ func (r *replica) applyEntries(batch *applyBatch) {
 func (r *replica) executeBatch(batch *applyBatch) error {
 	a := &r.applier
 	wasCompared := a.state.IsCompared
+	if err := r.executeEntries(batch); err != nil {
+		return err
+	}
+	batch.state, batch.commandCount = a.state, len(a.results)
+	return a.store.commitWrites(a.state, len(batch.changes) > 0 || a.state.IsCompared != wasCompared)
+}
+
+// executeEntries only buffers writes, so it releases storageMutex, except as a step of replaceState.
+func (r *replica) executeEntries(batch *applyBatch) error {
+	a := &r.applier
+	if batch.isDispatched {
+		a.batchStart = new(a.getStoredVersion())
+		a.storageMutex.Unlock()
+		defer func() {
+			a.storageMutex.Lock()
+			a.batchStart = nil
+		}()
+	}
 	for _, entry := range batch.entries {
 		previous := a.state.Applied
 		a.store.appliedIndex, a.state.Applied = entry.GetIndex()-1, EntryID{entry.GetTerm(), entry.GetIndex()}
@@ -130,8 +171,7 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 			a.state.Membership, batch.changes = next, append(batch.changes, change)
 		}
 	}
-	batch.state, batch.commandCount = a.state, len(a.results)
-	return a.store.commitWrites(a.state, len(batch.changes) > 0 || a.state.IsCompared != wasCompared)
+	return nil
 }
 
 func (r *replica) executeCommands(data []byte) error {
@@ -199,40 +239,55 @@ func (r *replica) View(read func(shard.Reader) error) error {
 	if r.applier.unavailable != nil {
 		return r.applier.unavailable
 	}
-	reader := &pebbleReader{source: r.host.storage.db, id: r.id, appliedIndex: r.applier.state.Applied.Index}
-	reader.cache, reader.cacheVersion = r.applier.store.cache, r.applier.store.cache.getVersion()
+	reader := r.newReader(r.host.storage.db)
 	err := read(reader)
 	r.host.failOnDamage(reader.err)
 	return cmp.Or(reader.err, err)
+}
+
+// newReader requires one of the applier's mutexes.
+func (r *replica) newReader(source pebble.Reader) *pebbleReader {
+	version := r.applier.getStoredVersion()
+	return &pebbleReader{
+		source: source, id: r.id, appliedIndex: version.appliedIndex, cache: r.applier.store.cache, cacheVersion: version.cacheVersion,
+	}
 }
 
 func (r *replica) ViewSnapshot(read func(shard.Reader) error) error {
 	return r.readSnapshot(func(reader *pebbleReader) error { return read(reader) })
 }
 
-// readSnapshot calls read with a Pebble snapshot. Restoring the replica removes
-// data from open Pebble snapshots, so it fails a read that it overlaps.
+func (r *replica) ViewLastBatch(read func(shard.Reader) error) error {
+	return r.readSnapshotUnder(&r.applier.storageMutex, func(reader *pebbleReader) error { return read(reader) })
+}
+
 func (r *replica) readSnapshot(read func(*pebbleReader) error) error {
-	var snapshot *pebble.Snapshot
-	var restoreCount int
-	var reader *pebbleReader
-	if err := r.View(func(current shard.Reader) error {
-		r.host.goroutines.Add(1) // keeps Pebble open
-		snapshot, restoreCount = r.host.storage.db.NewSnapshot(), r.applier.restoreCount
-		reader = current.(*pebbleReader)
-		reader.source = snapshot
-		return nil
-	}); err != nil {
+	return r.readSnapshotUnder(&r.applier.mutex, read)
+}
+
+// readSnapshotUnder calls read with a Pebble snapshot that it takes under mutex, which is one of the applier's.
+// Restoring the replica removes data from open Pebble snapshots, so it fails a read that it overlaps.
+func (r *replica) readSnapshotUnder(mutex *sync.RWMutex, read func(*pebbleReader) error) error {
+	a := &r.applier
+	mutex.RLock()
+	if err := a.unavailable; err != nil {
+		mutex.RUnlock()
 		return err
 	}
+	r.host.goroutines.Add(1) // keeps Pebble open
 	defer r.host.goroutines.Done()
+	snapshot, restoreCount := r.host.storage.db.NewSnapshot(), a.restoreCount
+	reader := r.newReader(snapshot)
+	mutex.RUnlock()
 	err := read(reader)
 	reader.closeSnapshot(snapshot)
 	r.host.failOnDamage(reader.err)
-	return r.View(func(shard.Reader) error {
-		if r.applier.restoreCount != restoreCount {
-			return shard.ErrNotLeader
-		}
-		return cmp.Or(reader.err, err)
-	})
+	a.storageMutex.RLock()
+	defer a.storageMutex.RUnlock()
+	if a.unavailable != nil {
+		return a.unavailable
+	} else if a.restoreCount != restoreCount {
+		return shard.ErrNotLeader
+	}
+	return cmp.Or(reader.err, err)
 }

@@ -29,6 +29,8 @@ type applyBatch struct {
 	// markWrite, which only a leader sets, syncs a commit mark for the entries. otherVoters can do that instead.
 	markWrite   *markWrite
 	otherVoters []ReplicaID
+	// isDispatched is false for the batches of a recovery.
+	isDispatched bool
 }
 
 func (b *applyBatch) getLastEntryID() EntryID {
@@ -62,6 +64,7 @@ func (r *replica) dispatchBatch() {
 		return
 	}
 	batch := r.nextBatch
+	batch.isDispatched = true
 	r.nextBatch, r.dispatchedIndex = applyBatch{}, batch.entries[len(batch.entries)-1].GetIndex()
 	isLeader := r.role == raft.StateLeader
 	write := r.host.writeCommitMark(r.id, r.record.ID, batch.getLastEntryID(), isLeader)

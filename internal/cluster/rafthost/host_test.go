@@ -26,10 +26,15 @@ type recordingService struct {
 	shard.Replica
 	leaders  chan *recordingService
 	observed []any
+	// afterWrite, if set, runs inside Apply.
+	afterWrite func()
 }
 
 func (s *recordingService) Apply(store shard.Store, command []byte) any {
 	store.Set(nil, command)
+	if s.afterWrite != nil {
+		s.afterWrite()
+	}
 	if store.GetCommandVersion() < shard.Version3 {
 		return "legacy " + string(command)
 	}

@@ -118,6 +118,10 @@ type Replica interface {
 	// ViewSnapshot calls read with an immutable snapshot of the applied state.
 	// It holds no lock, so read may take long but must not use the caches.
 	ViewSnapshot(read func(Reader) error) error
+	// ViewLastBatch is ViewSnapshot without the wait for a batch that Apply has
+	// begun. It includes every answered proposal and every earlier view, but may
+	// precede what the caller has read from the caches outside View.
+	ViewLastBatch(read func(Reader) error) error
 }
 
 // Method selects the operation of a request. Each kind of shard numbers its

@@ -126,3 +126,5 @@ func (r *replica) View(read func(shard.Reader) error) error {
 }
 
 func (r *replica) ViewSnapshot(read func(shard.Reader) error) error { return read(r.cloneStore()) }
+
+func (r *replica) ViewLastBatch(read func(shard.Reader) error) error { return r.ViewSnapshot(read) }

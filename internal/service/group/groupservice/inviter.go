@@ -96,7 +96,7 @@ func (c *call) planInvitation(coordinator *coordinator, workers *workerPool) (pl
 		// Offers that arrive during the wait for a worker share the next commit.
 		listed := coordinator.Offers.ListOffers()
 		err := coordinator.runUnlocked(func() error {
-			return workers.runTask(func() (err error) { plan, err = c.readInvitationPlan(listed); return err })
+			return workers.runTask(c.wrapWorkerTask(func() (err error) { plan, err = c.readInvitationPlan(listed); return err }))
 		})
 		if err != nil {
 			c.config.Logger.Debug("no invitation", "shard", c.replica.ShardID(), "error", err)

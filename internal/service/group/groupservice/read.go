@@ -120,6 +120,13 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest, segments shard.Segme
 	if response = position.AnswerFetch(request); response != nil {
 		return response, nil
 	}
+	return c.fetchFromStore(request, segments, position)
+}
+
+// fetchFromStore takes the zero position for a group that is not cached.
+func (c *call) fetchFromStore(
+	request *korvelv1.FetchRequest, segments shard.SegmentReader, position group.Position,
+) (response *korvelv1.FetchResponse, err error) {
 	err = c.readWithSegments(segments, func(view *group.View) (err error) {
 		response, err = view.FetchRecords(c.id, c.caller.User, request, position)
 		return err
@@ -127,9 +134,13 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest, segments shard.Segme
 	return response, err
 }
 
-// fetchReplay serves a fetch with the replay limit, for which a commit waits, outside fetchWorkers.
+// fetchReplay serves a fetch with the replay limit, for which a commit waits, outside fetchWorkers. It does not use
+// the cache, which would wait for Apply.
 func (c *call) fetchReplay(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
-	err = c.runRead(func() (err error) { response, err = c.fetchRecords(request, c.getOptionalSegments()); return err })
+	err = c.runRead(func() (err error) {
+		response, err = c.fetchFromStore(request, c.getOptionalSegments(), group.Position{})
+		return err
+	})
 	return response, err
 }
 

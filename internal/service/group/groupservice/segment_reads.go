@@ -44,6 +44,13 @@ func (c *call) readSnapshot(read func(*group.View) error) error {
 	return c.readWithSegments(segmentReader{c.replica, c.workers.Load()}, read)
 }
 
+func (c *call) readWithSegments(segments shard.SegmentReader, read func(*group.View) error) error {
+	if !c.isOnWorker.Load() {
+		return c.service.readWithSegments(segments, read)
+	}
+	return c.replica.ViewLastBatch(func(reader shard.Reader) error { return group.ReadWithSegments(reader, segments, read) })
+}
+
 func (s *service) readWithSegments(segments shard.SegmentReader, read func(*group.View) error) error {
 	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadWithSegments(reader, segments, read) })
 }

@@ -262,6 +262,8 @@ type call struct {
 	commit *group.Handshake
 	// workers is set while a read of the call runs on that pool.
 	workers atomic.Pointer[workerPool]
+	// isOnWorker is set while any step of the call runs on a pool.
+	isOnWorker atomic.Bool
 }
 
 func (s *service) serveDevice(request shard.Request) {

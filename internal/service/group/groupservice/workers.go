@@ -121,7 +121,17 @@ func (p *workerPool) runTaskBefore(deadline traffic.Deadline, task func() error)
 
 // runOnWorker is runTaskBefore in the turn of the caller's organization.
 func (c *call) runOnWorker(workers *workerPool, task func() error) error {
-	return workers.runOrganizationTask(c.organizationHash, c.deadline, task)
+	return workers.runOrganizationTask(c.organizationHash, c.deadline, c.wrapWorkerTask(task))
+}
+
+// wrapWorkerTask keeps the snapshots of task from waiting for Apply. A saturated applier admits readers once in each
+// batch, which would limit the pool, for all shards, to a few tasks a second (P3, journal/fourth-peak-run.md).
+func (c *call) wrapWorkerTask(task func() error) func() error {
+	return func() error {
+		c.isOnWorker.Store(true)
+		defer c.isOnWorker.Store(false)
+		return task()
+	}
 }
 
 func (p *workerPool) runOrganizationTask(organizationHash uint32, deadline traffic.Deadline, task func() error) error {
