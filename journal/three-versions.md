@@ -47,3 +47,7 @@ They also decrypted about a fifth fewer messages during the measured phase, so s
 | Done, colleague offline | 19.0; 15.7; 18.8 | 18.1; 17.8; 17.0 |
 | Link, six samples | 9.6 to 11.4 | 9.6 to 10.4 |
 | Longest task of the main thread, in ms | 88 | 87 |
+
+## The push delay does not explain the slow deliveries
+We guessed that it did. One checked run each on a busy machine (seed 771, 92 to 96% busy) gave the background devices a median delivery of 5.8 s with a `max_push_delay` of 150 ms, and 1.4 s with 20 ms.
+The runs had different shares of the processors, so they show only that the old delay is no cure.
